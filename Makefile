@@ -155,7 +155,7 @@ test-deploy: everything opcua/node_modules
 	@$(STEP) deploy/check-all build
 
 # These cases are expected to fail, so only one that is broken fails the step.
-test-open-bugs: everything rosco last-release console/node_modules opcua/node_modules
+test-open-bugs: everything rosco console/node_modules opcua/node_modules
 	@$(STEP) bash -o pipefail -c 'tests/open_bugs/run --seconds $(OPEN_BUGS_SECONDS) | tee build/$@.txt'
 
 test-realtime: everything last-release console/node_modules opcua/node_modules

@@ -6,7 +6,7 @@ import ipaddress
 import struct
 from collections import namedtuple
 
-FORMAT = b"\x54\x0c\x0c"  # the mark, this frame's format, and the newest that its sender speaks
+FORMAT = b"\x54\x0e\x0e"  # the mark, this frame's format, and the newest that its sender speaks
 TURBINE_INDEX = 3
 NO_HOST = 0xFFFF
 TAG_BYTES = 16
@@ -196,6 +196,15 @@ def pack_sample_start(cycle, measurements, fence, hears, disk_failing):
         fence.stop.ride_throughs,
         0,  # last missed
     )
-    no_meter, no_format = 0, 0
-    end = struct.pack("<Q?BI", no_meter, disk_failing, no_format, fence.run.shown)
+    end = struct.pack(
+        "<Q?BIBI??",
+        0,  # energy, since it has no meter
+        disk_failing,
+        0,  # unit format
+        fence.run.shown,
+        0,  # untaken locks, since its rotor obeys at once
+        0,  # faults
+        False,  # has an energy at the start
+        False,  # retained proof
+    )
     return start + pack_locks(fence.locks) + end

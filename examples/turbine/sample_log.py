@@ -43,7 +43,9 @@ class Seat:
 
 
 class SampleLog:
-    def __init__(self, ride_through_cycles: int, incarnation: int) -> None:
+    def __init__(self, ride_through_cycles: int, incarnation: int, saved_by: int) -> None:
+        """`saved_by` is the last run in the record that the turbine found on its disk, or 0."""
+        self.last_pair, self.saved_by = 0, saved_by
         self.kept_entries = max(FEWEST_KEPT_ENTRIES, 2 * ride_through_cycles)
         self.seats = [Seat() for _ in range(LEARNER_SEAT + 1)]
         self.cycle = self.outbid = self.lossy_cycles = 0
@@ -120,6 +122,7 @@ class SampleLog:
         elif pair:
             note = self.seats[pair.epoch % 3].note
             self.poll, self.paired = Poll(Pair(pair.digest, pair.epoch), conduct, note), self.place
+            self.last_pair = self.cycle
 
     def saved_by_pair(self, generation: int) -> Version:
         """The newest version of this generation that two of the last pair's voters have saved."""
@@ -162,6 +165,7 @@ class SampleLog:
 
     def _sample_end(self, earlier: bytes | None) -> bytes:
         base = None if self.base is None else struct.pack("<Q", self.base)
+        preface = struct.pack("<QI", self.last_pair, self.saved_by) if self.base is None else None
         oldest, has_recording = next(iter(self.entries), 0), False
         return b"".join(
             [
@@ -171,5 +175,6 @@ class SampleLog:
                 struct.pack("<??", self._is_lossy(), has_recording),
                 frames.pack_optional(earlier),
                 frames.NO_MEASUREMENTS,
+                frames.pack_optional(preface),
             ]
         )

@@ -49,7 +49,9 @@ class Turbine:
         self.links = self.port.links
         stop = Stop(log, config, saved.latch)
         self.fence = Fence(log, config, stop, Run(saved.proven_runs), tuple(saved.durable), saved.locks)
-        self.samples = SampleLog(config["ride_through_ns"] // self.cycle_ns, self.port.incarnation)
+        ride_through_cycles = config["ride_through_ns"] // self.cycle_ns
+        saved_by = saved.proven_runs[-1] if saved.proven_runs else 0
+        self.samples = SampleLog(ride_through_cycles, self.port.incarnation, saved_by)
         self.rotor = Rotor()
         self.is_shutting_down = False
 

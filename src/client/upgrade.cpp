@@ -42,8 +42,8 @@ std::optional<std::string> need_of_planned_stop(const TargetBuild& target, const
   for (const FormatFacts& units : fleet.formats) oldest = std::min(oldest, units.format);
   if (oldest >= first_format) return std::nullopt;
   return fmt::format(
-      "the array runs format {}, and {} cannot serve beside that; stop the whole site, install it "
-      "on every machine, and start them again, as CHANGELOG.md describes",
+      "the array runs format {}, and {} cannot serve beside that; give --check-stop, and then "
+      "stop the whole site, install it on every machine, and start them again",
       oldest, target.controller.name);
 }
 
@@ -146,7 +146,6 @@ class RollingUpgrade {
     print_summary();
   }
 
-  // Only a gateway of format 13 hears a spare's build, so this comes last.
   void require_current_spares() {
     std::optional<HostId> behind;
     const bool are_current = await_steady(client_, options_.timeout, [&](const Fleet& fleet) {
@@ -262,12 +261,6 @@ class RollingUpgrade {
     }
   }
 
-  // The note of a drain keeps it. The tidal of format 12 has none, and may have to roll this back.
-  std::string mark_of_owner() {
-    const std::vector<FormatFacts> formats = fetch_fleet(client_).formats;
-    return formats.empty() || formats.front().format < 13 ? "" : upgrades_mark;
-  }
-
   // Whoever drained a host may stop it at any moment, and relies on the drain until then.
   void require_no_foreign_drain(HostId host) {
     if (!fetch_fleet(client_).hosts.at(host).has_drain() || exists(note_of_drain(host))) return;
@@ -307,7 +300,7 @@ class RollingUpgrade {
     const std::size_t stopped = stopped_turbines();
     show_step(fmt::format("draining host {}", host));
     require_no_foreign_drain(host);
-    if (!exists(note_of_drain(host))) write_private_file(note_of_drain(host), mark_of_owner());
+    if (!exists(note_of_drain(host))) write_private_file(note_of_drain(host), "");
     try {
       drain(host);
     } catch (const UpgradeFailure&) {
@@ -438,7 +431,7 @@ class RollingUpgrade {
 
   void set_drained(HostId host, bool drained) {
     Access owner = access_;
-    owner.place += read_text_file(note_of_drain(host));
+    owner.place += upgrades_mark;
     const Reply reply = Client{owner}.set_drained(host, drained);
     if (HttpStatus{reply.status} != HttpStatus::ok) throw UpgradeFailure(detail_of(reply.body));
   }

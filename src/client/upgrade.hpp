@@ -8,7 +8,7 @@
 // The procedure reads from the array what is left to do. So after an interruption it is simply run
 // again, and a rollback is an upgrade to the old build. A drain does not say what it is for. So the
 // upgrade notes its own in the site's folder, which it keeps locked. A note may outlive its drain,
-// so from format 13 on they also have an owner of their own.
+// so they also have an owner of their own.
 #pragma once
 
 #include <filesystem>

@@ -1,4 +1,4 @@
-// Decodes what formats 2 to 11 stored. This is a frozen copy of the rules that core/base/codec.hpp
+// Decodes what formats 2 to 13 stored. This is a frozen copy of the rules that core/base/codec.hpp
 // had then, so the live codec is free to change. A struct is its fields in order, without padding:
 //
 //   integer, bool   little-endian, at its own width
@@ -10,6 +10,9 @@
 //   Added<F, T>     nothing before format F. From format 10 on, a bool comes first if T may be
 //                   longer than a byte while it is unused, and an unused T is then left out
 //   TuningV11       from format 10 on, likewise
+//   Sparse<T>       a bool, then the T if it is used
+//   NewIn13<T>      the T, or nothing in format 12
+//   BlobV13         a count of 16 bits, then the bytes
 #pragma once
 
 #include <array>
@@ -26,7 +29,7 @@
 namespace tidal::migration {
 
 // The last format that only this folder can read.
-inline constexpr int last_old_format = 11;
+inline constexpr int last_old_format = 13;
 
 // Formats 3 to 7 were never released.
 constexpr bool is_old_format(int format) {
@@ -46,6 +49,20 @@ struct Added {
 
 struct TuningV11 {
   std::array<std::uint16_t, 8> values{};
+};
+
+template <typename T>
+struct Sparse {
+  T value{};
+};
+
+template <typename T>
+struct NewIn13 {
+  T value{};
+};
+
+struct BlobV13 {
+  std::vector<std::byte> bytes;
 };
 
 class OldDecoder {
@@ -117,6 +134,21 @@ class OldDecoder {
 
   void read(TuningV11& tuning) {
     if (format_ < first_sparse_format || take<bool>()) read(tuning.values);
+  }
+
+  template <typename T>
+  void read(Sparse<T>& field) {
+    if (take<bool>()) read(field.value);
+  }
+
+  template <typename T>
+  void read(NewIn13<T>& field) {
+    if (format_ >= 13) read(field.value);
+  }
+
+  void read(BlobV13& blob) {
+    blob.bytes.resize(take<std::uint16_t>());
+    for (std::byte& each : blob.bytes) each = std::byte{take<std::uint8_t>()};
   }
 
   std::uint8_t take_index(std::size_t count) {

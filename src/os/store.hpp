@@ -90,10 +90,10 @@ class Store {
 // first, so that size must stay the same however T grows.
 template <typename T, std::size_t slot_bytes = Store::block_bytes>
 class StoreOf : private Store {
+ public:
   static constexpr std::size_t room_bytes = slot_bytes - header_bytes;
   static_assert(max_encoded_bytes<T>() <= room_bytes, "keep what does not fit in another file");
 
- public:
   explicit StoreOf(File& file, Formats formats = {}) : Store(file, room_bytes, formats) {
     if (Store::found() && !found()) mark_unreadable();
   }

@@ -193,7 +193,7 @@ RunInfo read_run_info(const std::filesystem::path& run, RunInfoUpgrade upgrade) 
     nlohmann::json written = parse_without_stray_fractions(file);
     if (!written.contains("format")) {
       if (upgrade != nullptr) upgrade(written, RunInfo{});
-    } else if (!Formats{}.reads_file(written["format"].get<int>())) {
+    } else if (!Formats{}.reads_marked_file(written["format"].get<int>())) {
       throw InputError(
           fmt::format("{}: this build cannot read format {}; use the tidal that wrote it",
                       path.string(), written["format"].dump()));

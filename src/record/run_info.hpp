@@ -90,7 +90,7 @@ RunInfo describe_run(std::string name, RunKind kind, const Schedule& schedule);
 // The same for a run whose schedule changes.
 RunInfo describe_run(std::string name, RunKind kind, const Schedule& first, const Schedule& last);
 
-// Completes a run.json from before the first format. Only migration/records.hpp has one.
+// Completes a run.json that names no format. Only migration/records.hpp has one.
 using RunInfoUpgrade = void (*)(nlohmann::json& old, const nlohmann::json& defaults);
 
 // Both throw InputError.

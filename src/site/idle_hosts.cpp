@@ -18,15 +18,15 @@ Share idle_hosts_of(const Schedule& schedule) {
 void IdleHostProber::follow(const Schedule& schedule, const Keyring& keys, TrueTime now) {
   const std::map<HostId, ProbedHost> before = std::exchange(hosts_, {});
   for (const ArrayPart& part : parts_of(schedule, idle_hosts_of(schedule))) {
-    if (lacks_probe_port(part, schedule)) continue;
+    const auto link = std::ranges::find(keys.links, probed_end_of(part.number), &LinkKeys::peer);
+    if (lacks_probe_port(part, schedule) || link == keys.links.end()) continue;
     const auto known = before.find(part.number);
     const NetworkAddresses addresses = schedule.on_each_network(part.probe_address);
     hosts_[part.number] =
         known != before.end() && std::ranges::equal(known->second.addresses, addresses)
             ? known->second
             : ProbedHost{addresses, os::random_bits(), now};
-    const auto link = std::ranges::find(keys.links, probed_end_of(part.number), &LinkKeys::peer);
-    hosts_[part.number].link = link == keys.links.end() ? std::nullopt : std::optional{*link};
+    hosts_[part.number].link = *link;
   }
   if (hosts_.empty()) sockets_.clear();
 }
@@ -45,7 +45,7 @@ void IdleHostProber::poll(os::Inbox& inbox, TrueTime now) {
   for (const auto& [number, host] : hosts_) {
     for (std::size_t network = 0; network < std::min(own_.size(), host.addresses.size());
          ++network) {
-      const LinkKeys link = host.link.value_or(LinkKeys{});
+      const LinkKeys& link = host.link;
       const ProbeRequest request{.nonce = Nonce{host.nonce},
                                  .from = link.self,
                                  .to = link.peer,
@@ -60,8 +60,7 @@ void IdleHostProber::receive(const os::ReceivedDatagram& arrival) {
   const auto reply = decode<Signed<ProbeReply>>(arrival.bytes);
   if (!reply || reply->body.kind == ProbeKind::request) return;
   for (auto& [number, host] : hosts_) {
-    if (reply->body.nonce != Nonce{host.nonce}) continue;
-    if (host.link && !reply->is_signed_with(*host.link)) continue;
+    if (reply->body.nonce != Nonce{host.nonce} || !reply->is_signed_with(host.link)) continue;
     host.answered = arrival.at;
     host.nonce = os::random_bits();
   }

@@ -1,9 +1,9 @@
 // An active host to which the plan gives no replica runs no node, and so sends no heartbeat. But it
 // answers a peer probe, so a gateway probes such hosts to know whether they run.
 //
-// For that, every active host shares a key with each gateway, whatever the plan gives it. A keyring
-// that the last release wrote lacks it, and a gateway with one of those takes an unsigned answer.
-// Either must echo a nonce that is new with each answer.
+// For that, every active host shares a key with each gateway, whatever the plan gives it. An answer
+// must be signed with it, and echo a nonce that is new with each answer. A keyring from before
+// format 13 lacks that key, and nothing is then known of the host.
 #pragma once
 
 #include <map>
@@ -41,7 +41,7 @@ class IdleHostProber {
     std::uint64_t nonce = 0;
     TrueTime since;
     std::optional<TrueTime> answered;
-    std::optional<LinkKeys> link;
+    LinkKeys link{};
   };
 
   void receive(const os::ReceivedDatagram& arrival);

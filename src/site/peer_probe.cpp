@@ -184,10 +184,11 @@ std::size_t machines_between(PeerStatus least, PeerStatus most,
   return machines.size();
 }
 
-// A build before the first format takes any neighbouring format for one that it can serve beside.
-// Told of a distant one, it refuses to start and asks for the same package on both machines.
+// A build before the first format takes a neighbouring format, or the rehearsal's, for one that it
+// can serve beside. Told of a distant one, it refuses to start and asks for the same package on
+// both machines.
 Formats formats_to_tell(Formats asker) {
-  return asker.newest < first_format ? next_build : os::these_formats();
+  return asker.newest < first_format ? Formats{rehearsal_format - 1} : os::these_formats();
 }
 
 constexpr Duration pause_after_inbox = 5ms;  // so at most 3,200 replies a second

@@ -55,7 +55,7 @@ struct ProbeRequest {
   Instance from;
   Instance to;
   Address reply_to;
-  Formats formats;  // of the sender; zero from a build before the first format
+  Formats formats;                        // of the sender; zero from a build before format 12
   std::array<std::uint8_t, 2> padding{};  // so that no reply is longer than its request
 };
 

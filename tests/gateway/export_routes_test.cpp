@@ -917,7 +917,6 @@ TEST_F(AFarmAtItsExportLimit, DoesNotRiseUntilItsGatewayKnowsTheRate) {
   EXPECT_NEAR(generate(10s) - paused_w, 40'000, 12'000);
 }
 
-// Release 3bddfc9d reads an order without a rate as one with the default rate.
 TEST_F(AFarmAtItsExportLimit, StoresTheRateThatAnOrderKeepsAfterOneWasAbandoned) {
   ask(0, {.method = "POST",
           .target = "/api/v1/export-limit",
@@ -933,8 +932,7 @@ TEST_F(AFarmAtItsExportLimit, StoresTheRateThatAnOrderKeepsAfterOneWasAbandoned)
   EXPECT_EQ(stored.ramp_w_s, 1'000'000);
 }
 
-// An earlier release would take no rate for the default.
-TEST_F(AFarmAtItsExportLimit, StoresItsLastRateAsAGuessWhileItLacksAnOrder) {
+TEST_F(AFarmAtItsExportLimit, StoresNoRateWhileItLacksAnOrder) {
   cut(0, 1);
   ask(1, {"POST",
           "/api/v1/export-limit",
@@ -952,8 +950,7 @@ TEST_F(AFarmAtItsExportLimit, StoresItsLastRateAsAGuessWhileItLacksAnOrder) {
       if (row.kind == "export_limit" && body["limit_w"] == 300'000) stored = body;
     }
   }
-  EXPECT_EQ(stored["ramp_w_s"], 1'000'000);
-  EXPECT_EQ(stored["is_ramp_guessed"], true);
+  EXPECT_EQ(stored["ramp_w_s"], 0);
 }
 
 TEST_F(AFarmAtItsExportLimit, StoresTheRateThatAnOrderKeepsFromOneThatOverlapsIt) {

@@ -158,11 +158,9 @@ Hash history_of_a_busy_unit(Format format) {
   Random random{1};
   GroundState state{.cycle = Cycle{1}};
   state.setpoint_state.configuration.format = format;
-  if (format >= 11) {
-    begin_hold(state.setpoint_state.seal);
-    state.setpoint_state.generation_id = GenerationId{7};
-    state.setpoint_state.has_restarted = true;
-  }
+  begin_hold(state.setpoint_state.seal);
+  state.setpoint_state.generation_id = GenerationId{7};
+  state.setpoint_state.has_restarted = true;
   machine.start(state, NoteKey{1});
   for (int step = 0; step < 20'000; ++step) {
     ReplicaLog log;
@@ -259,6 +257,8 @@ Pins pins_of_this_build() {
   // These are read before their format is known, or are signed by one node for a third.
   pin("every", "envelopes",
       shapes_of<Header, Tag, Command, ChunkHeader, ProbeRequest, ProbeReply>(first_format));
+  // A turbine's recordings of its stops name no format, and are written in that of format 12.
+  pin("every", "recordings", shapes_of<BlackBoxEntry, SignalValues>(12));
   pin("every", "store_size", hash_of(os::StoreOf<DiskState>::file_bytes()));
   return pins;
 }

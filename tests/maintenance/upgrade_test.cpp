@@ -26,23 +26,23 @@ class ATargetBuild : public testing::Test {
  protected:
   std::string reason() { return incompatibility(target, fleet).value_or(""); }
 
-  TargetBuild target{{"new", 13, {"law"}}, {"new", 13}, {.fingerprint = Hash{7}}};
-  Fleet fleet{.gateway_build = {"old", 13},
+  TargetBuild target{{"new", 15, {"law"}}, {"new", 15}, {.fingerprint = Hash{7}}};
+  Fleet fleet{.gateway_build = {"old", 15},
               .schedule = text_of(Hash{7}),
-              .builds = {{"old", 13, {"law"}}},
+              .builds = {{"old", 15, {"law"}}},
               .laws = {"law"}};
 };
 
 TEST_F(ATargetBuild, MayDifferInNameAlone) { EXPECT_EQ(reason(), ""); }
 
 TEST_F(ATargetBuild, MayBeOneFormatAhead) {
-  target.controller.format = target.gateway.format = 14;
+  target.controller.format = target.gateway.format = 16;
   EXPECT_EQ(reason(), "");
 }
 
 TEST_F(ATargetBuild, IsRefusedTwoFormatsAhead) {
-  target.controller.format = 15;
-  EXPECT_THAT(reason(), HasSubstr("new has format 15, and old, which runs now, has 13"));
+  target.controller.format = 17;
+  EXPECT_THAT(reason(), HasSubstr("new has format 17, and old, which runs now, has 15"));
 }
 
 TEST_F(ATargetBuild, IsRefusedBesideAnEarlierReleaseWithAdviceToStopTheSite) {
@@ -54,29 +54,29 @@ TEST_F(ATargetBuild, IsRefusedBesideAnEarlierReleaseWithAdviceToStopTheSite) {
 }
 
 TEST_F(ATargetBuild, IsRefusedForItsGatewaysFormat) {
-  target.gateway.format = 15;
-  EXPECT_THAT(reason(), HasSubstr("format 15"));
+  target.gateway.format = 17;
+  EXPECT_THAT(reason(), HasSubstr("format 17"));
 }
 
 TEST_F(ATargetBuild, MayBeARollbackUntilOneUnitsFormatIsRaised) {
-  target.controller.format = target.gateway.format = 12;
-  fleet.formats = {{12, 400}};
+  target.controller.format = target.gateway.format = 14;
+  fleet.formats = {{14, 400}};
   EXPECT_EQ(reason(), "");
-  fleet.formats = {{12, 399}, {13, 1}};
+  fleet.formats = {{14, 399}, {15, 1}};
   EXPECT_THAT(reason(), HasSubstr("can no longer be rolled back"));
 }
 
 TEST_F(ATargetBuild, IsRefusedIfTheLastFormatWasNeverRaised) {
-  target.controller.format = target.gateway.format = 14;
-  fleet.formats = {{12, 1}, {13, 399}};
+  target.controller.format = target.gateway.format = 16;
+  fleet.formats = {{14, 1}, {15, 399}};
   EXPECT_THAT(reason(), HasSubstr("tidal raise-format"));
 }
 
 TEST_F(ATargetBuild, IsRefusedIfItWouldCutATurbineOff) {
-  fleet.turbine_formats = {12, 13};
+  fleet.turbine_formats = {14, 15};
   EXPECT_EQ(reason(), "");
-  target.controller.format = target.gateway.format = 14;
-  EXPECT_THAT(reason(), HasSubstr("turbines' interfaces have format 12"));
+  target.controller.format = target.gateway.format = 16;
+  EXPECT_THAT(reason(), HasSubstr("turbines' interfaces have format 14"));
 }
 
 TEST_F(ATargetBuild, IsRefusedUnlessItHoldsEveryLawInService) {
@@ -97,13 +97,13 @@ TEST_F(ATargetBuild, IsRefusedByAGatewayThatHasNoReports) {
 }
 
 TEST_F(ATargetBuild, KeepsNewTurbinesOutUntilItsFormatIsRaised) {
-  fleet.formats = {{13, 400}};
+  fleet.formats = {{15, 400}};
   EXPECT_EQ(unfinished_upgrade(fleet), std::nullopt);
-  fleet.builds.push_back({"new", 14});
+  fleet.builds.push_back({"new", 16});
   EXPECT_THAT(unfinished_upgrade(fleet).value_or(""), HasSubstr("tidal raise-format"));
-  fleet.formats = {{14, 400}};
+  fleet.formats = {{16, 400}};
   EXPECT_THAT(unfinished_upgrade(fleet).value_or(""), HasSubstr("gateway 0 does not speak"));
-  fleet.gateway_build.format = 14;
+  fleet.gateway_build.format = 16;
   EXPECT_EQ(unfinished_upgrade(fleet), std::nullopt);
 }
 

@@ -1,5 +1,5 @@
-# The fixtures are what four releases stored; make_fixtures.py says how they were made.
-set(formats 2 10 11 12)
+# The fixtures are what five releases stored; make_fixtures.py says how they were made.
+set(formats 2 10 11 12 13)
 
 tidal_tests(migration tidal_migration_folders tidal_gateway_energy ${CMAKE_DL_LIBS})
 target_compile_definitions(migration_tests PRIVATE TIDAL_FIXTURES="${CMAKE_CURRENT_BINARY_DIR}")
@@ -28,3 +28,4 @@ foreach(format ${formats})
   upgrade_test(RecordsAreExportedAndChecked records ${format})
 endforeach()
 upgrade_test(AHeldSiteKeepsItsHoldAndItsLibrary held 12)
+upgrade_test(AHeldSiteKeepsItsHoldAndItsLibrary held 13)

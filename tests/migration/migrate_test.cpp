@@ -6,10 +6,12 @@
 
 #include <future>
 
+#include "core/control/shipped_laws.hpp"
 #include "gateway/energy/energy_log.hpp"
 #include "gateway/locks/witness_file.hpp"
 #include "gateway/store/ledger_file.hpp"
 #include "migration/folders/gateway_files.hpp"
+#include "migration/folders/store_conversion.hpp"
 #include "migration/folders/stores.hpp"
 #include "migration/ledger_rows.hpp"
 #include "migration/old_data.hpp"
@@ -89,8 +91,60 @@ TEST(OldData, HasItsWitnessedLocksInEitherSlot) {
     std::string bytes = bytes_in(page);
     ++bytes.at(damaged * bytes.size() / 2);
     write_text(page, bytes);
+    migrate_machine(data.path());
     EXPECT_EQ(gateway::WitnessFile{data / "gateway-0"}.load().at(2).locks().size(), 2);
   }
+}
+
+DiskState stored_in(const fs::path& folder) {
+  os::DiskFile file{folder / "store", os::StoreOf<DiskState>::file_bytes()};
+  return os::StoreOf<DiskState>{file}.found().value();
+}
+
+// Turbine 0 runs the first law and turbine 5 the second, each with a parameter of its own.
+TEST(OldData, NamesTodaysShippedLawsAndKeepsTheirParameters) {
+  for (const int format : {10, 11, 12, 13}) {
+    const OldData data{format, {"gateway-0", replica, "turbine-5-seat-0"}};
+    migrate_machine(data.path());
+    const gateway::WitnessEntries entries = gateway::WitnessFile{data / "gateway-0"}.load();
+    for (const auto& [turbine, law, parameter, value] :
+         {std::tuple{0U, pitch_and_brake, 0U, 177}, {5U, storm_control, 7U, 2'500}}) {
+      SCOPED_TRACE(fmt::format("turbine {} in format {}", turbine, format));
+      const SetpointState state =
+          stored_in(data / fmt::format("turbine-{}-seat-0", turbine)).setpoint_state;
+      EXPECT_EQ(state.configuration.law, fingerprint_of(law));
+      EXPECT_EQ(state.configuration.format, oldest_format);
+      EXPECT_EQ(state.in_force.setpoints.tuning_for(law.family()).at(parameter), value);
+      if (format < 12) continue;
+      EXPECT_EQ(entries.at(turbine).law, state.configuration.law);
+      EXPECT_EQ(entries.at(turbine).values, state.newest_setpoints());
+      EXPECT_EQ(entries.at(turbine).seal.top, state.seal.top);
+    }
+  }
+}
+
+TEST(OldData, IsLookedAtWithoutAChangeWhileTheOldBuildHasIt) {
+  for (const int format : {10, 11, 12, 13}) {
+    const OldData data{format, {"gateway-0", "plant-0", replica}};
+    const os::Descriptor held = os::lock_folder(data / replica);
+    const Files before = files_in(data.path());
+    EXPECT_TRUE(has_old_stores(data.path()));
+    EXPECT_THAT(laws_after_migration(data.path()),
+                ElementsAre(Pair(data / replica, fingerprint_of(pitch_and_brake))));
+    EXPECT_TRUE(files_in(data.path()) == before);
+  }
+}
+
+TEST(OldData, OfAWitnessOnAFullDiskIsNeverTakenForEmpty) {
+  const OldData data{13, {"gateway-0"}};
+  {
+    const FullDisk full{100};
+    EXPECT_NO_THROW(migrate_machine(data.path())) << "it must still relay a stop";
+  }
+  EXPECT_THROW(gateway::WitnessFile{data / "gateway-0"}.load(), std::runtime_error);
+  migrate_machine(data.path());
+  EXPECT_EQ(gateway::WitnessFile{data / "gateway-0"}.load().at(2).locks().size(), 2);
+  EXPECT_NE(gateway::WitnessNoteFile{data / "gateway-0"}.load().at(3).latch.since, Cycle{});
 }
 
 TEST(NewerData, InARunIsRefused) {
@@ -132,7 +186,7 @@ TEST(Migration, OnAFullDiskLosesNothingAndSucceedsLater) {
   EXPECT_EQ(bytes_in(data / replica / "store"), store);
   EXPECT_THAT(database_formats(data / "gateway-0"), ElementsAre(11));
   migrate_machine(data.path());
-  EXPECT_THAT(store_formats(data / replica), ElementsAre(oldest_format));
+  EXPECT_THAT(store_formats(data / replica / "store"), ElementsAre(oldest_format));
   EXPECT_THAT(database_formats(data / "gateway-0"), ElementsAre(oldest_format));
 }
 
@@ -140,7 +194,7 @@ TEST(Migration, LeavesAStoreAloneWhileAnotherProcessHasIt) {
   const OldData data{11, {replica}};
   const os::Descriptor held = os::lock_folder(data / replica);
   EXPECT_THROW(migrate_machine(data.path()), InputError);
-  EXPECT_THAT(store_formats(data / replica), ElementsAre(11));
+  EXPECT_THAT(store_formats(data / replica / "store"), ElementsAre(11));
 }
 
 TEST(Migration, GivesNoDamagedEntryANewChecksum) {

@@ -114,7 +114,7 @@ Files meaning_of(const Files& files, const char* name, bool migrates) {
   std::erase_if(meaning, [](const auto& one) { return one.first.extension() == ".db-wal"; });
   for (auto& [file, bytes] : meaning) {
     if (file.extension() == ".db") bytes = dump_of(data / name / file);
-    if (file == "witness-0") {
+    if (file == "witness-0" && !has_old_stores(data.path())) {
       std::vector<std::byte> entries;
       os::pack(gateway::WitnessFile{data / name}.load(), entries);
       bytes.assign(reinterpret_cast<const char*>(entries.data()), entries.size());
@@ -144,7 +144,7 @@ TEST_P(APowerCut, AtAnyStepLeadsToTheSameResultAsNone) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Formats, APowerCut,
-                         testing::Combine(testing::Values(2, 10, 11),
+                         testing::Combine(testing::Values(2, 10, 11, 12, 13),
                                           testing::Values("turbine-2-seat-0", "plant-0",
                                                           "gateway-0")),
                          [](const auto& each) {

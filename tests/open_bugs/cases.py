@@ -11,7 +11,6 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 WHOLE_MACHINE = "a whole machine of 32 cores"
-LAST_RELEASE = Path(os.environ.get("TIDAL_3BDDFC9D", ROOT / "build/last-release/build"))
 PARTLY_JUDGED = 3  # an exit status of `tidal sim`
 COMPILE_AND_RUN = (
     'cd console && node_modules/.bin/esbuild "test/open-bugs/$0.ts" --bundle --platform=node'
@@ -118,8 +117,6 @@ def case_of(quoted: str) -> Case | None:
         return missing(file.stem) if re.search("open[_-]bugs/", quoted) else None
     stated = re.search(r"(?m)^(?:# |// )?Needs: (.+?)[.\"]*$", file.read_text(errors="replace"))
     needs = stated[1] if stated else ""
-    if re.fullmatch("the release 3bddfc9d,? in TIDAL_3BDDFC9D", needs) and LAST_RELEASE.exists():
-        needs = ""
     if re.fullmatch(r"tests/open_bugs/.+\.py", quoted):
         command = [sys.executable, "-B", quoted]
         return Case(file.stem, command, judge_script, needs, has_control=True)

@@ -102,7 +102,7 @@ bool read_backup(RereadableFile& file, std::string_view doing, const LineSink& t
     throw InputError(file.name() + " is damaged, cut short or no backup; nothing was restored");
   }
   const bool is_old = format == migration::old_backup_version;
-  if (!is_old && !Formats{}.reads_file(*format)) {
+  if (!is_old && !Formats{}.reads_marked_file(*format)) {
     throw InputError(
         fmt::format("{} is in format {}, which this build cannot read; nothing was "
                     "restored: use the tidal that wrote it",
@@ -197,12 +197,6 @@ void require_own_backup(const BackupFlags& flags, const Json& line) {
                   flags.file, theirs, own));
 }
 
-// The tidal of format 12 cannot open a sealed secret, and restores the site after a rollback.
-bool may_be_rolled_back(gateway::Client& client) {
-  const std::vector<gateway::FormatFacts> formats = fetch_fleet(client).formats;
-  return !formats.empty() && formats.front().format < 13;
-}
-
 // Both return false if a turbine was left out.
 bool back_up(const BackupFlags& flags) {
   gateway::Client client = flags.gateway.connect();
@@ -210,7 +204,6 @@ bool back_up(const BackupFlags& flags) {
   BackupCounts counts;
   const auto sources = ledger_sources(client, flags.gateway.access(), counts);
   const std::optional<gateway::Access> of_energy = energy_source(sources, counts);
-  const bool seals_secrets = !may_be_rolled_back(client);
   wait_out_older_reports(client);
   Json laws;
   Json values = values_in_force(client, laws);
@@ -253,7 +246,7 @@ bool back_up(const BackupFlags& flags) {
       for (const gateway::Access& source : sources) {
         gateway::Client one{source};
         copy_ledger(one, ledger, copied, [&](gateway::LogSegment segment) {
-          if (seals_secrets) seal_secrets(segment, source.token);
+          seal_secrets(segment, source.token);
           put({{"ledger", ledger}, {"stretch", segment}});
           counts.entries += segment.rows.size();
         });

@@ -43,6 +43,13 @@ bool shares_one_clock(const Schedule& schedule) {
   return schedule.units.front().turbine_address.ip >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
 }
 
+// Once this machine's data is converted, it cannot go back to the release that its peers run.
+void refuse_earlier_peers(const LaunchPlan& launch) {
+  const auto results = probe_peers(launch.schedule, launch.share, launch.keyring, probe_span);
+  if (peers_with(PeerStatus::earlier_release, results).empty()) return;
+  throw std::runtime_error(describe_mismatch(results) + "; this machine's data is unchanged");
+}
+
 LaunchPlan launch_for(const ShareOptions& options, const SiteConfig& site) {
   if (options.require_real_time && !os::may_run_in_real_time()) {
     throw InputError(
@@ -58,6 +65,7 @@ LaunchPlan launch_for(const ShareOptions& options, const SiteConfig& site) {
   launch.data = site.files.data;
   launch.run = site.files.data;
   launch.laws = options.config.parent_path() / law::laws_folder_name;
+  if (migration::has_old_stores(launch.data)) refuse_earlier_peers(launch);
   migration::migrate_machine(launch.data);
   return launch;
 }

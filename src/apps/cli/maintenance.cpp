@@ -6,6 +6,7 @@
 
 #include "apps/cli/commands.hpp"
 #include "apps/cli/gateway_flags.hpp"
+#include "apps/cli/planned_stop.hpp"
 #include "apps/cli/status_pages.hpp"
 #include "client/stage_rollout.hpp"
 #include "client/terminal.hpp"
@@ -205,6 +206,25 @@ void add_hand_back_command(CLI::App& app) {
   });
 }
 
+void check_planned_stop(const std::filesystem::path& config, const GatewayFlags& flags,
+                        bool asks_array) {
+  std::optional<gateway::Fleet> fleet;
+  if (asks_array) {
+    gateway::Client client{flags.access()};
+    fleet = fetch_fleet(client);
+  }
+  const std::vector<std::string> obstacles = obstacles_to_planned_stop(config, fleet);
+  if (flags.json()) {
+    const nlohmann::json answer{{"ready", obstacles.empty()}, {"obstacles", obstacles}};
+    fmt::print("{}\n", answer.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+  } else {
+    for (const std::string& obstacle : obstacles) fmt::print("{}\n", obstacle);
+    fmt::print("{} for a planned stop. Nothing was changed.\n",
+               obstacles.empty() ? "Ready" : "Not ready");
+  }
+  fail_unless(obstacles.empty());
+}
+
 void add_upgrade_command(CLI::App& app) {
   struct UpgradeFlags {
     GatewayFlags gateway;
@@ -220,6 +240,12 @@ void add_upgrade_command(CLI::App& app) {
   auto* action = command->add_option_group("Action");
   action->add_flag("--check")->description(
       "Only say whether this build can serve beside the array");
+  const CLI::Option* check_stop =
+      action->add_flag("--check-stop")
+          ->description(
+              "Only say whether the config's maps, libraries and data are ready for a planned "
+              "stop. With "
+              "--dir or --gateway, the laws in service are checked too");
   action
       ->add_option("--restart", flags->options.restart,
                    "A shell command that restarts one machine's service on this build. It is given "
@@ -237,9 +263,13 @@ void add_upgrade_command(CLI::App& app) {
       "Example: tidal upgrade --config site/array.toml --check\n\n"
       "Run the `tidal` of the build that you want: the new one to upgrade, the old one to roll "
       "back. Exits with 1 if the build is refused, or at the first failure.");
-  command->callback([flags] {
+  command->callback([flags, command, check_stop] {
     flags->options.json = flags->gateway.json();
     refuse_pipe(flags->config);
+    if (*check_stop) {
+      const bool names_array = command->count("--dir") + command->count("--gateway") > 0;
+      return check_planned_stop(flags->config, flags->gateway, names_array);
+    }
     flags->options.folder = flags->config.parent_path();
     const auto target =
         gateway::target_build_in(os::program_folder(), plan(read_config(flags->config).array));

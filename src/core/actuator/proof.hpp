@@ -37,6 +37,7 @@ using Runs = Bounded<RunId, 4>;
 struct Proof {
   Latch latch;
   Runs runs;
+  bool was_admitted = false;
 
   friend bool operator==(const Proof&, const Proof&) = default;
 };

@@ -14,11 +14,13 @@ namespace tidal {
 
 using Format = std::uint8_t;
 
-// Earlier formats are left by a planned stop, and only a migration reads what they stored.
-inline constexpr Format first_format = 12;
+// Earlier formats are left by a planned stop. No build speaks their frames, and only src/migration
+// decodes their stores and records.
+inline constexpr Format first_format = 14;
 inline constexpr Format newest_format = 14;
-// A site reaches this format by a planned stop, so no build speaks an earlier one's frames.
-inline constexpr Format first_spoken_format = 14;
+
+// JSON and SQLite files name their own fields, so those of this format on need no conversion.
+inline constexpr Format first_marked_format = 12;
 
 // Stands in for the format after the newest, so that tests can rehearse an upgrade with one build.
 // No release will have this number, so every release refuses what a rehearsal has stored.
@@ -30,13 +32,16 @@ struct Formats {
 
   [[nodiscard]] constexpr Format oldest() const {
     if (newest == rehearsal_format) return newest_format;
-    return newest > first_spoken_format ? newest - 1 : newest;
+    return newest > first_format ? newest - 1 : newest;
   }
   [[nodiscard]] constexpr bool speaks(Format format) const {
     return format == oldest() || format == newest;
   }
   [[nodiscard]] constexpr bool reads_file(int format) const {
     return format == newest || (first_format <= format && format <= oldest());
+  }
+  [[nodiscard]] constexpr bool reads_marked_file(int format) const {
+    return format == newest || (first_marked_format <= format && format <= oldest());
   }
 
   friend constexpr auto operator<=>(Formats, Formats) = default;

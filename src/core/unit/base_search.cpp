@@ -112,8 +112,7 @@ Cycle first_unused_cycle(const ColdStartTally& tally, const Outlook& replica,
   const ActuatorFeedback& turbine = replica.sample.feedback;
   const std::optional<Preface>& preface = follower.preface();
   const bool has_had_pair = turbine.run != RunId{};
-  const bool seems_current =
-      preface ? tally.is_last_run(preface->saved_by) : turbine.durable != Version{};
+  const bool seems_current = preface && tally.is_last_run(preface->saved_by);
   if (tally.has_run_on() || has_had_pair || (seems_current && !gateways.are_ahead_of(tally)))
     return {};
   const Timetable& timetable = replica.topology.timetable;

@@ -179,6 +179,7 @@ std::optional<Hash> StateMachine::digest_after(const LogEntry& entry, ReplicaLog
 void StateMachine::apply(const Note& note) {
   const Cycle now = state_.cycle;
   state_.is_run_saved |= note.is_run_saved;
+  if (note.refutes_run) state_.setpoint_state.turbine_run.id = refuted_run;
   if (note.drain && !has_lapsed(note.drain->expiry, now))
     apply_drain(state_.membership.drain, *note.drain, state_.seated.hosts, now);
   if (!has_lapsed(note.reconfiguration_expiry, now)) {

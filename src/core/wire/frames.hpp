@@ -62,6 +62,7 @@ struct ActuatorFeedback {
   static_assert(limits::locks <= 8);
   Since<13, std::uint32_t> faults{};  // a bit for each that the device reports now
   Since<13, std::optional<std::uint64_t>> energy_at_start_j{};  // the meter's, when it started
+  bool has_retained_proof = false;  // its proof never lay on a disk, which may be an old one
 
   [[nodiscard]] bool has_taken_lock(LockId id) const {
     for (unsigned index = 0; index < locks.held.size(); ++index) {
@@ -211,6 +212,8 @@ struct Heartbeat {
   RecentGenerations generations{};    // for a peer that has missed them
   KeyUse last_key_use;                // likewise
   Since<13, bool> is_run_disputed{};  // by a gateway; see core/unit/run_checks.hpp
+  RunId checked_run{};
+  GatewaySet run_cleared_by;  // the gateways that have found no lost stop in that run
 };
 
 // For the leader: a request that seems not to have reached it.

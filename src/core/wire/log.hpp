@@ -36,6 +36,7 @@ struct Note {
   Requests requests;
   OrderExpiry reconfiguration_expiry{};  // also for the decision of a move
   Since<13, bool> is_spare_drained{};    // with a seat: the drain's host is a spare
+  bool refutes_run = false;              // a gateway has stayed silent about a proof from a disk
 };
 
 // A Note and its tag (core/unit/note.hpp), or nothing if it says nothing. The turbine only copies

@@ -107,8 +107,8 @@ std::string name_of_order(const LedgerEntry* entry, const ArrayView& array, Loca
   return name;
 }
 
-// An earlier release follows only the rate in the order itself, so a rate that is kept is written
-// out if it is sure. That is decided as the order enters the ledger, since those taken before it
+// A rate that is kept is written out if it is sure, for a gateway that lacks the earlier order.
+// That is decided as the order enters the ledger, since those taken before it
 // may be refused until then.
 LimitOrder with_kept_ramp(LimitOrder order, const ExportController& controller,
                           const ArrayView& array, LocalTime now) {
@@ -132,7 +132,7 @@ LimitOrder order_of(const LedgerEntry& entry) {
                    .in_service = body.at("in_service"),
                    .numbered = body.at("numbered"),
                    .given_in = body.value("given_in", Generations{})};
-  if (body.contains("is_ramp_guessed")) order.ramp_w_s = 0;
+  if (body.contains("is_ramp_guessed")) order.ramp_w_s = 0;  // as format 13 stored some
   if (body.contains("kept_ramp_w_s"))
     order.kept_ramp_w_s = body["kept_ramp_w_s"].get<std::int64_t>();
   if (!body.at("limit_w").is_null()) order.limit_w = body["limit_w"].get<std::int64_t>();
@@ -282,11 +282,6 @@ void ExportRoutes::carry_out(const LimitOrder& order, const std::string& by, con
   --auditing_;
   Json entry = entry_of(with_kept_ramp(order, controller_, array_, loop_.now()), by);
   if (order.kept_ramp_w_s) entry["kept_ramp_w_s"] = *order.kept_ramp_w_s;
-  // An earlier release would read no rate as the default, so it is given the last one known here.
-  const std::int64_t known_w_s = controller_.history().ramp_after_w_s(controller_.followed());
-  if (entry["ramp_w_s"] == 0 && known_w_s > 0) {
-    entry.update({{"ramp_w_s", known_w_s}, {"is_ramp_guessed", true}});
-  }
   ledger_.append(order_kind, entry, forever,
                  [=, this, ordinal = order.ordinal](LedgerReceipt receipt) {
                    if (controller_.history().stands(ordinal)) controller_.insist(loop_.now());

@@ -15,6 +15,9 @@ namespace tidal::gateway {
 template <typename Item>
 class TurbinePages {
  public:
+  using Page = Bounded<Item, 250>;
+  using PageStore = os::StoreOf<Page, 77'824>;
+
   explicit TurbinePages(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
   // A store that is missing or damaged is empty. Throws if one is there and cannot be read.
@@ -24,9 +27,6 @@ class TurbinePages {
   bool save(const std::vector<Item>& entries);
 
  private:
-  using Page = Bounded<Item, 250>;
-  using PageStore = os::StoreOf<Page, 77'824>;
-
   struct PageFile {
     explicit PageFile(const std::filesystem::path& path)
         : file(path, PageStore::file_bytes()), store(file) {}

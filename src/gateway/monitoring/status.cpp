@@ -347,7 +347,6 @@ std::optional<Cycles> cycles_from(std::string_view json) try {
   return std::nullopt;
 }
 
-// `tidal upgrade` reads this from the gateways of an older build, which may know fewer fields.
 std::optional<Summary> summary_from(std::string_view json) try {
   const auto body = nlohmann::json::parse(json);
   Summary summary{.cycle = {body.at("cycle")},
@@ -359,16 +358,15 @@ std::optional<Summary> summary_from(std::string_view json) try {
                   .reintegrated_replicas = body.at("whole_replicas"),
                   .drained_replicas = body.at("drained_replicas"),
                   .power_w = body.at("power_w"),
-                  .power_limit_w = body.value("power_limit_w", std::int64_t{0}),
-                  .missed_cycles = body.value("missed_cycles", std::uint64_t{0}),
-                  .released_stops = body.value("released_stops", std::uint64_t{0}),
-                  .deputy_commands = body.value("deputy_commands", std::uint64_t{0}),
-                  .stops_often = body.value("stops_often", std::size_t{0})};
-  if (const auto rated = body.find("ratings"); rated != body.end()) {
-    summary.ratings = {rated->at("power_w"), rated->at("speed_urad_s"),
-                       rated->at("lowest_speed_urad_s")};
-  }
-  const auto states = body.value("states", nlohmann::json::object());
+                  .power_limit_w = body.at("power_limit_w"),
+                  .missed_cycles = body.at("missed_cycles"),
+                  .released_stops = body.at("released_stops"),
+                  .deputy_commands = body.at("deputy_commands"),
+                  .stops_often = body.at("stops_often")};
+  const auto& rated = body.at("ratings");
+  summary.ratings = {rated.at("power_w"), rated.at("speed_urad_s"),
+                     rated.at("lowest_speed_urad_s")};
+  const auto& states = body.at("states");
   for (std::size_t number = 0; number < turbine_states; ++number) {
     summary.turbines_by_state.at(number) =
         states.value(name_of(static_cast<TurbineState>(number)), std::size_t{0});

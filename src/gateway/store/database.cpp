@@ -44,7 +44,7 @@ Database::Database(const std::filesystem::path& file, std::span<const std::strin
   const bool may_write = sqlite3_db_readonly(connection, "main") == 0;
   const std::size_t version = schema_steps();
   if (const std::optional<int> found = format();
-      version > 0 && !Formats{}.reads_file(found.value_or(0))) {
+      version > 0 && !Formats{}.reads_marked_file(found.value_or(0))) {
     throw DiskError(file_.string() + (found ? " is from a newer build; run that one"
                                             : " is from an earlier release; restart the gateway"),
                     false);
@@ -60,7 +60,7 @@ Database::Database(const std::filesystem::path& file, std::span<const std::strin
   for (std::size_t step = version; step < migrations.size(); ++step) {
     transaction([&] {
       run_script(fmt::format("{}; PRAGMA user_version = {}", migrations[step], step + 1));
-      if (step == 0) mark_format();
+      mark_format();  // so that an earlier release, which lacks this step, refuses the file
     });
   }
 }

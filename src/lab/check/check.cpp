@@ -211,7 +211,7 @@ RunReport open_report(const RunInfo& run, const Evidence& evidence) {
 }
 
 bool is_of_earlier_release(const Evidence& evidence) {
-  return evidence.losses.oldest_format < first_format;
+  return evidence.losses.oldest_format < first_marked_format;
 }
 
 // The rules for these promises follow how this release stops, locks and rejoins. They would blame
@@ -242,9 +242,10 @@ void add_unjudged(RunReport& report, std::uint64_t unreplayed, std::size_t excus
   if (unreplayed > 0) {
     report.not_judged.push_back(
         {{PromiseId::p1},
-         fmt::format("the replay of {} commands: the law's memory or a setpoint is not on record, "
-                     "or this build and the folder of libraries lack the law",
-                     unreplayed)});
+         fmt::format(
+             "the replay of {} commands: the law's memory or a setpoint is not on record, "
+             "an earlier release ran the law, or this build and the folder of libraries lack it",
+             unreplayed)});
   }
   if (excused_turbines > 0) {
     report.not_judged.push_back(

@@ -80,6 +80,8 @@ class LawReplay {
     follow_delay(step, input);
     if (const Configured* record = configured_by(step.hash)) configuration_ = record->configuration;
     input.format = configuration_.format;
+    // Before the first format, a unit and even a library's wrapper computed in other ways.
+    known_ &= configuration_.format == 0 || configuration_.format >= first_format;
     switch_law_if_due(*sample, input);
     resume_on_restart(input);
     known_ &= failed_ || is_reported_failed_ || running_ != nullptr;
@@ -90,9 +92,9 @@ class LawReplay {
     return actuation;
   }
 
-  // From format 13, the end of a hold and a switch of law wait for as long as a deputy may serve.
+  // The end of a hold and a switch of law wait for as long as a deputy may serve.
   void follow_delay(const Stepped& step, LawInput& input) {
-    delay_cycles_ = configuration_.format >= 13 ? run_.info.timing.horizon_cycles : 0;
+    delay_cycles_ = run_.info.timing.horizon_cycles;
     if (std::ranges::count(run_.evidence.ended_holds, step.hash, &HoldEnded::step) > 0)
       released_in_ = step.cycle + delay_cycles_;
     if (step.cycle < released_in_) input.setpoints.run = false;
@@ -107,11 +109,11 @@ class LawReplay {
     if (restarted) begin_afresh(input);
   }
 
-  // From format 13, a sound law is not replaced during a bad reading unless the turbine is stopped.
+  // A sound law is not replaced during a bad reading unless the turbine is stopped.
   void switch_law_if_due(const SampleRecord& sample, LawInput& input) {
     const bool is_stopped =
         is_trip(sample.stop_cause) || (!input.setpoints.run && last_.torque_nm == 0);
-    const bool waits = input.format >= 13 && !failed_ && sample.sensors.suspect != 0 && !is_stopped;
+    const bool waits = !failed_ && sample.sensors.suspect != 0 && !is_stopped;
     const bool is_early = delay_cycles_ > 0 && cycle_ < configuration_.since;
     if (configuration_.law == law_ || waits || is_early) return;
     if (!failed_) input.handover = last_;

@@ -127,7 +127,7 @@ std::optional<int> format_of(const fs::path& file) try {
   if (std::error_code absent; !fs::exists(file, absent)) return std::nullopt;
   Database database = Database::open_as_it_is(file);
   if (database.schema_steps() == 0) return std::nullopt;
-  return database.format().value_or(last_old_format);
+  return database.format().value_or(unmarked_format);
 } catch (const DiskError&) {
   return std::nullopt;
 }
@@ -159,7 +159,7 @@ void migrate_databases(const fs::path& folder) {
   for (const char* name : database_names) {
     const fs::path file = folder / name;
     try {
-      if (format_of(file) == last_old_format) convert(file);
+      if (format_of(file) == unmarked_format) convert(file);
     } catch (const DiskError& error) {
       os::warn(fmt::format("cannot convert {0} to this release's format: {1}; {2}", file.string(),
                            error.what(),

@@ -7,7 +7,9 @@
 
 namespace tidal::migration {
 
-// Earlier formats did not mark their files, which all count as format 11.
+// Files from before format 12 have no mark, and only those need converting.
+inline constexpr int unmarked_format = 11;
+
 std::set<int> database_formats(const std::filesystem::path& folder);
 
 // A gateway without a disk must still relay a stop order, so a failure is only a warning. The

@@ -3,10 +3,10 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
-#include <set>
-
 #include "migration/folders/gateway_files.hpp"
+#include "migration/folders/store_conversion.hpp"
 #include "migration/folders/stores.hpp"
+#include "migration/folders/witness_pages.hpp"
 #include "migration/old_codec.hpp"
 #include "os/store.hpp"
 #include "os/this_build.hpp"
@@ -25,16 +25,37 @@ bool has_store(const fs::path& folder) {
   return is_of("turbine-", folder) || is_of("plant-", folder);
 }
 
-// Throws InputError if some of the folder is neither old nor readable as it is.
-bool needs_migration(const fs::path& folder) {
-  std::set<int> formats;
-  if (has_store(folder)) formats = store_formats(folder);
-  if (is_of("gateway-", folder)) formats = database_formats(folder);
+// Throws InputError if a format is neither old nor readable as it is.
+std::set<int> checked(std::set<int> formats, const fs::path& folder) {
   for (const int format : formats) {
     if (is_old_format(format) || os::these_formats().reads_file(format)) continue;
     os::require_readable(folder, static_cast<std::uint16_t>(format));
   }
-  return std::ranges::any_of(formats, is_old_format);
+  return formats;
+}
+
+bool has_old_store(const fs::path& folder) {
+  std::set<int> formats;
+  if (has_store(folder)) formats = store_formats(folder / os::store_file_name);
+  if (is_of("gateway-", folder)) {
+    for (const fs::path& page : witness_pages_in(folder)) formats.merge(store_formats(page));
+  }
+  return std::ranges::any_of(checked(formats, folder), is_old_format);
+}
+
+bool needs_migration(const fs::path& folder) {
+  const bool has_old_database = is_of("gateway-", folder) &&
+                                checked(database_formats(folder), folder).contains(unmarked_format);
+  return has_old_store(folder) || has_old_database;
+}
+
+std::set<fs::path> folders_in(const fs::path& data, bool (*is_wanted)(const fs::path&)) {
+  std::set<fs::path> wanted;
+  std::error_code no_folder;
+  for (const fs::path& folder : fs::directory_iterator{data, no_folder}) {
+    if (is_wanted(folder)) wanted.insert(folder);
+  }
+  return wanted;
 }
 
 // A machine's services start together, and each converts every folder. So they take turns, and
@@ -45,18 +66,29 @@ void convert(const fs::path& folder) {
   if (!needs_migration(folder)) return;
   if (is_of("turbine-", folder)) migrate_replica_store(folder);
   if (is_of("plant-", folder)) migrate_plant_store(folder);
-  if (is_of("gateway-", folder)) migrate_databases(folder);
+  if (is_of("gateway-", folder)) {
+    migrate_witness(folder);
+    migrate_databases(folder);  // which may add to the witness
+  }
 }
 
 }  // namespace
 
-void migrate_machine(const fs::path& data) {
-  std::set<fs::path> old;
-  std::error_code no_folder;
-  for (const fs::path& folder : fs::directory_iterator{data, no_folder}) {
-    if (needs_migration(folder)) old.insert(folder);
+bool has_old_stores(const fs::path& data) { return !folders_in(data, has_old_store).empty(); }
+
+std::map<fs::path, Hash> laws_after_migration(const fs::path& data) {
+  std::map<fs::path, Hash> laws;
+  for (const fs::path& folder : folders_in(data, has_old_store)) {
+    if (is_of("plant-", folder)) read_old_plant_store(folder);
+    if (!is_of("turbine-", folder)) continue;
+    const Hash law = read_old_replica_store(folder).setpoint_state.configuration.law;
+    if (law != Hash{}) laws[folder] = law;
   }
-  std::ranges::for_each(old, convert);
+  return laws;
+}
+
+void migrate_machine(const fs::path& data) {
+  std::ranges::for_each(folders_in(data, needs_migration), convert);
 }
 
 void migrate_folder(const fs::path& folder) {

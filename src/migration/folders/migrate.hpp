@@ -1,4 +1,4 @@
-// Brings what formats 2 to 11 left on a machine's disk into today's format, before any process
+// Brings what formats 2 to 13 left on a machine's disk into today's format, before any process
 // opens it. No other code reads those formats. docs/operations.md tells users what to expect.
 //
 // There is no flag for a whole machine. Each file says which format it is in, changes in one atomic
@@ -8,8 +8,18 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
+
+#include "core/base/ids.hpp"
 
 namespace tidal::migration {
+
+// These two change nothing, so the old build may still be running. Both throw InputError if a store
+// in `data` is from a newer build, and the second if one cannot be converted.
+bool has_old_stores(const std::filesystem::path& data);
+
+// The law that each replica with an old store will run, by its folder.
+std::map<std::filesystem::path, Hash> laws_after_migration(const std::filesystem::path& data);
 
 // Converts the folder of each replica, plant and gateway in `data`. Throws InputError, with nothing
 // changed, if one is from a newer build. It also throws if a store cannot be written.
