@@ -503,7 +503,7 @@ class ScriptedOrders(InAFolder):
     def test_a_rollout_fails_if_a_turbine_that_shows_the_law_has_not_saved_it(self):
         law = {"name": "storm_control", "fingerprint": "1", "held_by": 3, "running": [0], "faulty": []}
         ratings = "power_w speed_urad_s lowest_speed_urad_s torque_nm pitch_rate_deg_s gear_ratio"
-        ratings = dict.fromkeys([*ratings.split(), "radius_m", "inertia_kg_m2"], 1)
+        ratings = dict.fromkeys([*ratings.split(), "radius_m", "inertia_kg_m2", "pitch_bandwidth_hz", "efficiency"], 1)
         shown = {"laws": [law], "turbines": 2, "cycle_us": 10_000, "slot_us": 100, "ratings": ratings}
         line = "law rollout storm_control --turbine 0 --untested --json"
         orders = self.orders_of(line, shown, {"detail": "a disk is failing"}, 409, 1)

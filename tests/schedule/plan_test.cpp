@@ -152,8 +152,10 @@ TEST(Plan, ChangesItsFingerprintWithAllThatNodesMustAgreeOn) {
       fingerprint_after([](auto& config) {
         config.plants.push_back({{"10.0.0.1", 20'000}});
       }),
+      fingerprint_after([](auto& config) { config.ratings.pitch_bandwidth_hz = 0.5; }),
+      fingerprint_after([](auto& config) { config.ratings.efficiency = 0.9; }),
       fingerprint_after([](auto& config) { config.gateways.pop_back(); })};
-  EXPECT_EQ(fingerprints.size(), 6);
+  EXPECT_EQ(fingerprints.size(), 8);
 }
 
 TEST(Plan, KeepsItsFingerprintWhenMachinesChangeTheirAddresses) {

@@ -18,6 +18,10 @@ struct Ratings {
   double gear_ratio = 53;
   double radius_m = 10;
   double inertia_kg_m2 = 484'025;
+  // The pitch drive follows its demand as a second-order lag with this corner frequency.
+  double pitch_bandwidth_hz = 1;
+  // The power at the turbine's meter, as a share of the power at the generator's shaft.
+  double efficiency = 0.944;
 
   // The same for every turbine.
   static constexpr double feathered_deg = 90;
@@ -27,7 +31,7 @@ struct Ratings {
   static constexpr double best_power_coefficient = 0.447;
   static constexpr double best_tip_speed_ratio = 7;
   static constexpr double gearbox_efficiency = 0.92;
-  static constexpr double generator_efficiency = 0.944;
+  static constexpr double pitch_damping = 0.707;
 
   [[nodiscard]] constexpr double speed_rad_s() const { return speed_urad_s / 1e6; }
   [[nodiscard]] constexpr double overspeed_rad_s() const { return 1.2 * speed_rad_s(); }
@@ -41,7 +45,7 @@ struct Ratings {
 
   // Electrical power is this times generator torque times rotor speed.
   [[nodiscard]] constexpr double watts_per_torque_and_speed() const {
-    return gear_ratio * generator_efficiency;
+    return gear_ratio * efficiency;
   }
 
   // The generator's torque times this is the load on the rotor.
@@ -74,6 +78,8 @@ void for_each_rating(auto& ratings, auto visit) {
   visit("gear_ratio", ratings.gear_ratio, 1.0, 500.0);
   visit("radius_m", ratings.radius_m, 1.0, 30.0);
   visit("inertia_kg_m2", ratings.inertia_kg_m2, 100.0, 1e8);
+  visit("pitch_bandwidth_hz", ratings.pitch_bandwidth_hz, 0.5, 10.0);
+  visit("efficiency", ratings.efficiency, 0.5, 1.0);
 }
 
 }  // namespace tidal

@@ -137,9 +137,9 @@ double potential_power_w(const Ratings& ratings, double flow_m_s) {
   if (flow_m_s < cut_in_m_s || flow_m_s > Ratings::cut_out_m_s) return 0;
   const double swept_m2 = std::numbers::pi * squared(ratings.radius_m);
   const double water_w = 0.5 * Ratings::water_kg_m3 * swept_m2 * squared(flow_m_s) * flow_m_s;
-  return std::min<double>(water_w * Ratings::best_power_coefficient * Ratings::gearbox_efficiency *
-                              Ratings::generator_efficiency,
-                          ratings.power_w);
+  return std::min<double>(
+      water_w * Ratings::best_power_coefficient * Ratings::gearbox_efficiency * ratings.efficiency,
+      ratings.power_w);
 }
 
 // Its meter goes back to what it had saved, it has yet to accept a command, or its rotor is at
