@@ -1,5 +1,6 @@
 # Stops the whole site, installs a package, and starts the site again. Every turbine stops, so use it
-# only where upgrade.yml is refused, and at slack water. It may be run again.
+# only where upgrade.yml is refused, and at slack water. It stops nothing unless every machine is
+# ready, and may be run again.
 #
 #   ansible-playbook -i SITE/inventory.yml stop-and-upgrade.yml -e package=$PWD/tidal.deb
 ---
@@ -24,7 +25,14 @@
     - name: Make sure that every machine can take the package
       ansible.builtin.import_tasks: tasks/try-package.yml
 
-    - name: Stop the site
+    # A turbine that outlasted its controllers would latch a stop.
+    - name: Stop the plants
+      ansible.builtin.systemd:
+        name: tidal-plant@{{ item.number }}
+        state: stopped
+      loop: "{{ tidal_parts | selectattr('kind', 'eq', 'plant') }}"
+
+    - name: Stop the rest of the site
       ansible.builtin.import_tasks: tasks/units.yml
       vars:
         units_state: stopped

@@ -10,6 +10,6 @@
 
 **Fix:** The host opens the dynamic linker's files itself, before it confines itself. So it is started exactly as in 3bddfc9d.
 
-**Test:** `library.StartsUnderTheLastRelease` in tests/system/CMakeLists.txt.
+**Test:** `migration.AHeldSiteKeepsItsHoldAndItsLibrary` runs a library that an earlier release installed. The test that started this build's host from the last release went with format 14, whose [planned stop](../planned-stop.md) ends every service before the package is installed. The first release that rolls from 14 needs it again; it is tests/system/last_releases_library.sh at 2826b930.
 
 **Cost:** none

@@ -175,6 +175,38 @@ def test_held(tidal, scratch, _release):
         site.stop()
 
 
+def test_check(tidal, scratch, _release):
+    """Each obstacle to a planned stop is named, and no file is changed by looking for them."""
+
+    def obstacles_at(folder):
+        def files():
+            return {file: file.is_file() and file.read_bytes() for file in folder.rglob("*")}
+
+        before = files()
+        command = [tidal, "upgrade", "--config", folder / "array.toml", "--check-stop", "--json"]
+        done = subprocess.run(command, stdout=PIPE)
+        obstacles = json.loads(done.stdout)["obstacles"]
+        assert done.returncode == bool(obstacles) and files() == before, done
+        return "\n".join(obstacles)
+
+    site = StoredSite(tidal, scratch / "held")
+    for folder in site.site, *map(site.home, site.addresses):
+        assert obstacles_at(folder) == "", folder
+
+    host = site.home(("host", site.hosts_of(OTHER_LAW)[0]))
+    (host / "laws/own/library.so").write_text("damaged")
+    assert "laws/own" in obstacles_at(host)
+    shutil.rmtree(host / "laws")
+    assert "runs the control law" in obstacles_at(host)
+
+    config = site.site / "array.toml"
+    config.write_text(config.read_text().replace("[[plant]]\n", "[[plant]]\nreal = true\n"))
+    (site.site / "maps").mkdir()
+    for turbine in 1, 4:
+        (site.site / f"maps/{turbine}.toml").write_text("[modbus]\n")
+    assert re.findall(r"maps/(\d).toml", obstacles_at(site.site)) == ["1", "4"]
+
+
 def test_backup(tidal, scratch, _release):
     said = json.loads((scratch / "up/facts.json").read_text())
     for row in said["turbines"]["setpoints"]:
@@ -210,9 +242,9 @@ def test_records(tidal, scratch, release):
             assert facts.table_facts(run / name, old["columns"]) == old, (kind, name)
         # Format 2's own check also lacked evidence of the turbine that was latched throughout.
         lacking = [f"turbine {LATCHED}: it was never commanded"] * ((release, kind) == (2, "up"))
-        in_part = kind == "up" or release < 12
-        status = 1 if lacking else 3 if in_part else 0
-        assert subprocess.run([tidal, "check", run]).returncode == status
+        checked = subprocess.run([tidal, "check", run], stdout=PIPE, text=True)
+        assert checked.returncode == (1 if lacking else 3), checked
+        assert release < 12 or "Not judged: the replay of" in checked.stdout, checked
         report = json.loads((run / "report.json").read_text())
         assert report["missing_evidence"] == lacking and report["violations"] == [], report
         judged = [name for name, tally in report["promises"].items() if tally["checked"] > 0]
@@ -222,7 +254,7 @@ def test_records(tidal, scratch, release):
 
 
 def main():
-    every = test_up, test_site, test_held, test_backup, test_records
+    every = test_up, test_site, test_held, test_check, test_backup, test_records
     tests = {test.__name__[5:]: test for test in every}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("test", choices=tests)

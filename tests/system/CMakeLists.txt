@@ -114,10 +114,9 @@ script_test(system.AnArrayIsUpgradedRolledBackAndHasAHostReplacedUnderLoad REALT
             python3 ${PROJECT_SOURCE_DIR}/bench/maintenance/rehearse.py ${CMAKE_BINARY_DIR}
             --turbines 6 --hosts 4 --other-law ${CMAKE_BINARY_DIR}/own_law --busy-machine)
 # `make last-release` builds the older programs.
-script_test(system.ASiteRollsFromTheLastReleaseToThisBuildAndBack REALTIME
-            python3 ${PROJECT_SOURCE_DIR}/bench/maintenance/rehearse.py
-            ${CMAKE_BINARY_DIR}/last-release/build ${CMAKE_BINARY_DIR}
-            --turbines 6 --hosts 4 --busy-machine)
+script_test(system.ALoadedSiteOfTheLastReleaseIsStoppedMigratedAndRestarted SIDE_BY_SIDE
+            python3 ${PROJECT_SOURCE_DIR}/tests/migration/planned_stop_test.py
+            ${CMAKE_BINARY_DIR}/last-release/build ${CMAKE_BINARY_DIR})
 
 script_test(system.RealTurbinesAreDrivenThroughTheirPlcs SIDE_BY_SIDE
             python3 real_turbine_test.py ${tidal})
@@ -175,9 +174,3 @@ script_test(opcua.TheTrustListOutlastsItsDisksFaults SIDE_BY_SIDE
             node ${PROJECT_SOURCE_DIR}/opcua/test/trust.test.js)
 script_test(opcua.AnOrderIsFixedWhenItIsReceived SIDE_BY_SIDE
             node ${PROJECT_SOURCE_DIR}/opcua/test/orders.test.js)
-
-add_test(NAME library.StartsUnderTheLastRelease
-         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/last_releases_library.sh
-                 ${CMAKE_BINARY_DIR}/last-release/build ${CMAKE_BINARY_DIR})
-set_tests_properties(library.StartsUnderTheLastRelease PROPERTIES LABELS realtime
-                                                                  SKIP_RETURN_CODE 77)

@@ -25,3 +25,14 @@
   ansible.builtin.assert:
     that: (builds.stdout_lines[1] | from_json).format >= (builds.stdout_lines[0] | from_json).format
     fail_msg: The package has an older format than the installed build; roll back with upgrade.yml.
+
+# As the services' user, since this loads the drivers.
+- name: Make sure that the machine's maps, libraries and data are ready for the package
+  ansible.builtin.shell: |
+    set -e
+    unpacked=$(mktemp --directory --tmpdir=/var/cache)
+    trap 'rm -r "$unpacked"' EXIT
+    dpkg-deb --extract /var/cache/tidal.deb "$unpacked"
+    chmod 755 "$unpacked"
+    runuser -u tidal -- "$unpacked/usr/bin/tidal" upgrade --check-stop --config /etc/tidal/array.toml >&2
+  changed_when: false
