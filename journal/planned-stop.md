@@ -51,6 +51,7 @@ Two things were wrong in the first plan for mixed sites:
 Tests that were changed:
 
 - `AUnitInTheOlderFormat`, `FromOldDisksGetsItsFormatBackBeforeItIsConfirmed` and `ATargetBuild` use format 14 and its successors, where they used 12 and 13.
-- `CommandsNoCycleAgainThoughItsClocksResumeBeforeItsDisksDo` runs in format 14.
+- `AUnitInTheOlderFormat.CommandsNoCycleAgainThoughItsClocksResumeBeforeItsDisksDo` runs in format 14, as `AUnit.CommandsNoCycleAgainThoughTheReplicaThatOffersTheBaseHasNoResumption`.
+- `AFlippedBit.ThatIsTheSameInTwoReplicasBeforeTheirStepsMakesNoPair` allows two missed cycles, and then compared the command with that of a unit which had missed none. But its law hashes the sensors, which a missed cycle may change. It had passed by the luck of that hash, which two new ratings ended. Its law now ignores the sensors, and still remembers a flipped bit for ever.
 - The campaign's upgrades all go from format 14 to the rehearsal's. Seven in ten used to go from 12 to 13. No other draw of a seed has changed.
 - `RecordsAreExportedAndChecked` demands that the replay of formats 12 and 13 is reported as not judged, where format 12's was judged.

@@ -244,8 +244,7 @@ TEST_F(AUnitInTheOlderFormat, StaysInItOnEmptyDisksSinceAGatewayRemembersIt) {
   EXPECT_EQ(report.configuration.format, newest_format);
 }
 
-// The replica that offers the base has no resumption.
-TEST_F(AUnit, CommandsNoCycleAgainThoughItsClocksResumeBeforeItsDisksDo) {
+TEST_F(AUnit, CommandsNoCycleAgainThoughTheReplicaThatOffersTheBaseHasNoResumption) {
   unit.rig().hold_for_locks();
   run(60s);
   const Cycle last = sample.cycle;

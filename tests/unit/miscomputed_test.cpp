@@ -47,12 +47,20 @@ TEST_F(AFlippedBit, InOneOfTheLastTwoMakesBothReplayAndCostsAtMostTwoCycles) {
   }
 }
 
+// A missed cycle moves the blades otherwise, so only a law that ignores its sensors must end alike.
+Actuation law_that_counts(LawMemory& memory, const LawInput& input) {
+  LawInput unsensed = input;
+  unsensed.sensors = {};
+  return law_that_forgets_nothing(memory, unsensed);
+}
+
 TEST_F(AFlippedBit, ThatIsTheSameInTwoReplicasBeforeTheirStepsMakesNoPair) {
-  Rig sound = healthy;
+  const Rig counting = running_unit(0, only<law_that_counts>);
+  Rig sound = counting;
   cycles_missed(sound, 20);
   for (ReplicaIndex spared = 0; spared < replicas_per_unit; ++spared) {
     SCOPED_TRACE(int{spared});
-    rig = healthy;
+    rig = counting;
     for (ReplicaIndex victim = 0; victim < replicas_per_unit; ++victim) {
       if (victim != spared) rig.flip_bit_of_law(victim, 10);
     }
