@@ -117,8 +117,7 @@ std::optional<Datagram> SpareMonitor::transmit(LocalTime now) {
   if (heartbeats_.empty()) return std::nullopt;
   const Instance gateway = heartbeats_.back();
   heartbeats_.pop_back();
-  if (report_ && endpoint_.speaks(gateway, SpareReport::new_in))
-    return endpoint_.seal(gateway.node, *report_, now);
+  if (report_) return endpoint_.seal(gateway.node, *report_, now);
   return endpoint_.seal(gateway.node, TimeOnly{}, now);
 }
 

@@ -330,16 +330,11 @@ void Gateway::bear_witness(NodeId replica, const Report& report, LocalTime now) 
                               witness_.awaited_for_a_cause(turbine));
   }
   format_of_array_ = std::max(format_of_array_, report.configuration.format);
-  if (report.decided == Cycle{} &&
-      endpoint_.speaks({replica, endpoint_.assignment(turbine).hosts[replica.index]},
-                       Recollection::new_in))
-    outbox_.push_back({replica, recollection_of(turbine)});
+  if (report.decided == Cycle{}) outbox_.push_back({replica, recollection_of(turbine)});
   if (!is_deciding(report)) return;
   const std::optional<RunCheck> check = witness_.check_run(turbine, report);
   for (ReplicaIndex index = 0; check && index < replicas_per_unit; ++index) {
-    const NodeId each = NodeId::replica(turbine, index);
-    if (endpoint_.speaks({each, endpoint_.assignment(turbine).hosts[index]}, RunCheck::new_in))
-      outbox_.push_back({each, *check});
+    outbox_.push_back({NodeId::replica(turbine, index), *check});
   }
   witness_.reserve_cycles(turbine, report.decided, view_.cycle_length());
   if (report.is_seal_saved) witness_.on_saved(replica, state);
