@@ -45,7 +45,7 @@ Two things were wrong in the first plan for mixed sites:
 | `ASiteRollsFromTheLastReleaseToThisBuildAndBack` | `ALoadedSiteOfTheLastReleaseIsStoppedMigratedAndRestarted`, for the real last release; `AnArrayIsUpgradedRolledBackAndHasAHostReplacedUnderLoad` still rehearses a roll |
 | `library.StartsUnderTheLastRelease` | `AHeldSiteKeepsItsHoldAndItsLibrary`, for formats 12 and 13. No old service outlives a planned stop to start a new host program |
 | three `ShownLocks` tests, of hiding an untaken lock | `UntakenLocks.IncludeEachNewOneUntilTheDeviceHasTakenAWrite`, and `LockConfirmation.NeedsATakenWriteEvenOnceTheUnitHasLostItsMajority`. A sample now always shows every lock |
-| `StoresItsLastRateAsAGuessWhileItLacksAnOrder` | `StoresNoRateWhileItLacksAnOrder` |
+| `StoresItsLastRateAsAGuessWhileItLacksAnOrder`, and the planted bug `an-order-is-stored-with-no-rate` | `StoresNoRateWhileItLacksAnOrder` |
 | the halves of `RollsOutAndBackAndIsRaisedWithNoMissedCycle` and `OneMayGetAReplicaThatVotesAgainButIsNotYetHeard` that began in format 12 | their other halves, unchanged |
 
 Tests that were changed:
@@ -53,5 +53,6 @@ Tests that were changed:
 - `AUnitInTheOlderFormat`, `FromOldDisksGetsItsFormatBackBeforeItIsConfirmed` and `ATargetBuild` use format 14 and its successors, where they used 12 and 13.
 - `AUnitInTheOlderFormat.CommandsNoCycleAgainThoughItsClocksResumeBeforeItsDisksDo` runs in format 14, as `AUnit.CommandsNoCycleAgainThoughTheReplicaThatOffersTheBaseHasNoResumption`.
 - `AFlippedBit.ThatIsTheSameInTwoReplicasBeforeTheirStepsMakesNoPair` allows two missed cycles, and then compared the command with that of a unit which had missed none. But its law hashes the sensors, which a missed cycle may change. It had passed by the luck of that hash, which two new ratings ended. Its law now ignores the sensors, and still remembers a flipped bit for ever.
+- `CanBeForcedFromTheNewestDiskThoughThatCannotSave` ran in format 12, where no disk could show that its hosts were synced. It now fails the disk at each of 60 moments of the move, demands the same of each run, and demands that some need the force.
 - The campaign's upgrades all go from format 14 to the rehearsal's. Seven in ten used to go from 12 to 13. No other draw of a seed has changed.
 - `RecordsAreExportedAndChecked` demands that the replay of formats 12 and 13 is reported as not judged, where format 12's was judged.

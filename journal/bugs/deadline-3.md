@@ -8,8 +8,8 @@
 
 **Cause:** A fix of this round caused it: that of [WITNESS-5](witness-5.md). A gateway that is unsure of the rate stores none, which 3bddfc9d reads as the default. It was also unsure after any order of its own that was refused or still waiting.
 
-**Fix:** The rate is filled in as the order enters the ledger, when the earlier ones have been stored or refused. A gateway that truly lacks an order stores its last rate with the key `is_ramp_guessed`. 3bddfc9d ignores that key, and this build ignores that rate.
+**Fix:** The rate is filled in as the order enters the ledger, when the earlier ones have been stored or refused. A gateway that truly lacks an order stores none. While 3bddfc9d could serve beside it, it stored its last rate with the key `is_ramp_guessed`, and such a rate is still ignored.
 
-**Test:** `AFarmAtItsExportLimit.StoresTheRateThatAnOrderKeepsAfterOneWasAbandoned`, `AFarmAtItsExportLimit.StoresTheRateThatAnOrderKeepsFromOneThatOverlapsIt` and `AFarmAtItsExportLimit.StoresItsLastRateAsAGuessWhileItLacksAnOrder`.
+**Test:** `AFarmAtItsExportLimit.StoresTheRateThatAnOrderKeepsAfterOneWasAbandoned`, `AFarmAtItsExportLimit.StoresTheRateThatAnOrderKeepsFromOneThatOverlapsIt` and `AFarmAtItsExportLimit.StoresNoRateWhileItLacksAnOrder`.
 
 **Cost:** None.

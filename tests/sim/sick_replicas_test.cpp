@@ -140,23 +140,30 @@ TEST(AColdStart, AfterAMoveNeedsNoForceThoughOneDiskCannotSave) {
   EXPECT_EQ(unit.samples.back().latched_stop, Cycle{});
 }
 
-// The unit has moved a replica, so in format 12 each must save the assignment again before it
-// reports its disk.
+// A replica reports its disk only once it knows that its hosts are saved there. The only disk that
+// will keep the order fails at each moment of a move, and so at times just before it knows that.
 TEST(AColdStart, CanBeForcedFromTheNewestDiskThoughThatCannotSave) {
-  Scenario scenario = scenario_with(R"({at_s = 0.5, do = "kill", target = "host:2"},
-      {at_s = 7.5, do = "curtail", percent = 60, target = "turbine:0"},
-      {at_s = 8, do = "kill", target = ["host:0", "spare:0"], disk = "empty", for_ms = 300},
-      {at_s = 8, do = "kill", target = "host:1", for_ms = 300},
-      {at_s = 8.1, do = "failing_disk", target = "host:1"},
-      {at_s = 11, do = "reform", target = "turbine:0"},
-      {at_s = 12, do = "restart_turbine", target = "turbine:0"})",
-                                    {.duration_s = 13, .setpoints_per_s = 0, .spares = 1});
-  const auto run = play(scenario);
-  const UnitEvidence& unit = run.evidence.units.at(0);
-  ASSERT_EQ(cold_starts_of(unit).size(), 2);
-  EXPECT_GT(cold_starts_of(unit).back().at, *run.report.run.judged_from + 11s);
-  EXPECT_EQ(unit.steps.back().setpoints.power_limit_w, 300'000);
-  EXPECT_EQ(unit.samples.back().latched_stop, Cycle{});
+  int forced = 0;
+  for (int fails_ms = 1'500; fails_ms < 1'800; fails_ms += 5) {
+    SCOPED_TRACE(fails_ms);
+    const auto run = play(fmt::format(R"(
+        {{at_s = 0.5, do = "kill", target = "host:2"}},
+        {{at_s = 0.6, do = "curtail", percent = 60, target = "turbine:0"}},
+        {{at_s = {}, do = "failing_disk", target = "host:1"}},
+        {{at_s = 3, do = "kill", target = ["host:0", "spare:0"], disk = "empty", for_ms = 300}},
+        {{at_s = 3, do = "kill", target = "host:1", for_ms = 300}},
+        {{at_s = 6, do = "reform", target = "turbine:0"}},
+        {{at_s = 7, do = "restart_turbine", target = "turbine:0"}})",
+                                      fails_ms / 1e3),
+                          {.duration_s = 8, .setpoints_per_s = 0, .spares = 1, .spare_after_s = 1});
+    const UnitEvidence& unit = run.evidence.units.at(0);
+    ASSERT_EQ(cold_starts_of(unit).size(), 2);
+    const bool has_moved = count(run, EventKind::assigned_here) > 0;
+    if (has_moved && cold_starts_of(unit).back().at > *run.report.run.judged_from + 6s) ++forced;
+    EXPECT_EQ(unit.steps.back().setpoints.power_limit_w, 300'000);
+    EXPECT_EQ(unit.samples.back().latched_stop, Cycle{});
+  }
+  EXPECT_GT(forced, 0);
 }
 
 TEST(AColdStart, EndsItsHoldThoughItsLeaderIsCutFromTheGateways) {

@@ -53,14 +53,13 @@ class RunChecks {
   static constexpr int patience_wakes = 3 * limits::report_period_cycles;
   static constexpr int dispute_wakes = 500;  // its gateway may stall as it saves the audit entry
 
-  // A gateway that has yet to vouch for a hold looks for a lost stop anyway. One of format 12 knows
-  // no such question.
+  // A gateway that has yet to vouch for a hold looks for a lost stop anyway.
   void begin(const Outlook& replica, const Seal& seal) {
     wakes_left_ = {};
     disputing_ = {};
     for (const NodeId each : replica.topology.gateways) {
       const auto gateway = static_cast<GatewayIndex>(each.unit);
-      if (gateway >= limits::gateways || replica.is_of_first_format(each)) continue;
+      if (gateway >= limits::gateways) continue;
       const bool is_yet_to_vouch =
           seal.is_held && seal.owes(gateway) && !seal.vouched.contains(gateway);
       if (!is_yet_to_vouch) wakes_left_[gateway] = patience_wakes;
