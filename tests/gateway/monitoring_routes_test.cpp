@@ -389,7 +389,7 @@ class ADrainOfAnUnusedHost : public MonitoringOfASpare {
  protected:
   ADrainOfAnUnusedHost() {
     for (TurbineId id = 0; id < 2; ++id)
-      for_unit(id, [](Replica& each) { each.report.configuration.format = 13; });
+      for_unit(id, [](Replica& each) { each.report.configuration.format = newest_format; });
   }
 
   // Unlike `call`, this lets time pass until the answer comes.
@@ -410,7 +410,7 @@ class ADrainOfAnUnusedHost : public MonitoringOfASpare {
       for_unit(id, [&](Replica& each) {
         Report& unit = each.report;
         if (!may_drain(unit.membership, asked, {true, true, true})) return;
-        apply_drain(unit.membership.drain, asked, unit.configuration.assignment.hosts, cycle(), 13);
+        apply_drain(unit.membership.drain, asked, unit.configuration.assignment.hosts, cycle());
         unit.membership.leader = asked.replica == 0 ? 1 : 0;
       });
     }
