@@ -56,8 +56,9 @@ def require_everything(client, said):
     for gateway in 0, 1:
         require(said["turbines"], lambda: facts.turbine_facts(client, gateway), "the turbines")
         assert len(facts.turbine_facts(client, gateway)["locks"]) == len(said["turbines"]["locks"])
-        history = said["history"][gateway]
-        require(history, lambda: facts.history_facts(client, gateway, *said["span"]), "the history")
+        # A span's end is rounded to a second of the gateway's timeline, which a restart shifts.
+        history, span = said["history"][gateway], (said["span"][0], said["span"][1] + 1000)
+        require(history, lambda: facts.history_facts(client, gateway, *span), "the history")
         # The old release ran on for a few seconds after it had reported, and so only gained.
         old, new = said["energy"][gateway], facts.energy_facts(client, gateway)
         if old:
