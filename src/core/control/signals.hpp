@@ -76,7 +76,8 @@ enum class LawFault : std::uint8_t {
   diverged,       // no two replicas got the same result from it
   missing,        // the unit was saved under a law that this build lacks
   out_of_memory,  // a library's heap or state outgrew its limit
-  last = out_of_memory,
+  shut_down,      // a library stopped its turbine of its own accord
+  last = shut_down,
 };
 
 // The counts of the outputs that a site declares, in its order.
