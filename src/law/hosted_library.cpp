@@ -12,6 +12,7 @@
 #include <functional>
 
 #include "law/copy_request.hpp"
+#include "law/host/layout.hpp"
 #include "law/mailbox.hpp"
 
 namespace tidal::law {
@@ -260,7 +261,8 @@ bool HostedLibrary::exchange() {
 DisconOutcome HostedLibrary::outcome() {
   if (lost_) return {.cause = "its process is gone, or does not answer", .lost = true};
   const HostAnswer answer = mailbox_->answer;
-  if (answer == HostAnswer::done) return {};
+  if (answer == HostAnswer::done)
+    return {.is_heap_nearly_full = mailbox_->heap_bytes > heap_room_bytes * 7 / 8};
   cause_ = mailbox_->cause;
   const std::span text{cause_.data(), strnlen(cause_.data(), cause_.size())};
   std::ranges::replace_if(

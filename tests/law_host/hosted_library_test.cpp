@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -8,6 +9,7 @@
 #include <future>
 
 #include "core/law/shared_discon.hpp"
+#include "law/host/layout.hpp"
 #include "law_host/rig.hpp"
 
 namespace tidal::law {
@@ -89,12 +91,66 @@ TEST_F(Library, IsRefusedIfItWouldRunWithoutAFileThatExists) {
 
 TEST_F(Library, IsRefusedIfItWouldRunWithoutAFolderThatExists) {
   std::ignore = folder.write("tables/derating.txt", "6000");
-  for (const std::string quirk : {"looks tables", "may_read tables", "may_read .", "looks ./"}) {
+  for (const std::string quirk : {"looks tables", "may_read tables", "may_read .", "may_read ./",
+                                  "may_read /tmp", "may_read /tidal-law/", "looks /tidal-law/tables"}) {
     EXPECT_THAT(refusal_of(quirky_library, folder.with_quirk(quirk)), HasSubstr("sees no folder"))
         << quirk;
   }
   EXPECT_EQ(refusal_of(quirky_library, folder.with_quirk("looks absent")), "it started");
   EXPECT_EQ(refusal_of(quirky_library, folder.with_quirk("may_read")), "it started");
+}
+
+TEST_F(Library, GetsTheSameAnswersEverywhereToWhatLibcAsksTheKernel) {
+  for (const std::string quirk : {"uses_libc", "uses_libc_late"}) {
+    const LawFiles files = quirky(quirk);
+    HostedLaw first{files};
+    HostedLaw second{files};
+    expect_same_steps(first.law, second.law, 0, 200);
+    HostedLaw joiner{files};
+    ASSERT_TRUE(joiner.law.restore(checkpoint_of(first.law)));
+    expect_same_steps(first.law, joiner.law, 200, 400);
+  }
+}
+
+TEST_F(Library, CanUseAbsoluteNamesAndTemporaryFilesWhileItStarts) {
+  std::ignore = folder.write("tables/torque.txt", "6000");
+  EXPECT_EQ(quirky("reads_roundabout tables/torque.txt").inputs().back().name, "tables/torque.txt");
+}
+
+TEST_F(Library, CommandsTheSameHoweverManyValuesItLogs) {
+  for (const std::string channels : {"20", "60", "300"}) {
+    HostedLaw quiet{quirky("returns_a_log 0")};
+    HostedLaw logging{quirky("returns_a_log " + channels)};
+    for (int step = 0; step < 300; ++step) {
+      const LawStep result = logging.law.step(reading(step));
+      ASSERT_EQ(result.cause, "");
+      ASSERT_EQ(result.actuation, quiet.law.step(reading(step)).actuation) << channels;
+    }
+  }
+}
+
+// A bit is flipped in the heap, and in each mapping of the code, constants and globals of the
+// library, libc and libm. One pass takes fewer than 600 calls.
+TEST_F(Library, EndsWithinSecondsOfAFlippedBitInMemoryThatItNeverWrites) {
+  const LawFiles files = quirky("none");
+  std::vector<std::uintptr_t> places{heap_address + offsetof(HeapHeader, output_name) + 5'000};
+  const HostedLaw model{files};
+  std::ifstream maps{fmt::format("/proc/{}/maps", model.library.process())};
+  for (std::string line; std::getline(maps, line);) {
+    const std::uintptr_t begin = std::stoull(line, nullptr, 16);
+    const bool is_loaded = begin >= arena_slot(first_object_slot + 1) &&
+                           begin < arena_slot(arena_slots) && line.find(" r") == line.find(' ');
+    if (is_loaded) places.push_back(begin + page_bytes - 1);
+  }
+  ASSERT_GE(places.size(), 12);
+  for (const std::uintptr_t place : places) {
+    HostedLaw damaged{files};
+    run(damaged.law, 0, 10);
+    std::fstream memory{fmt::format("/proc/{}/mem", damaged.library.process())};
+    const auto byte = static_cast<char>(memory.seekg(static_cast<std::streamoff>(place)).get());
+    ASSERT_TRUE(memory.seekp(static_cast<std::streamoff>(place)).put(byte ^ 1).flush());
+    EXPECT_TRUE(run(damaged.law, 10, 600).lost) << std::hex << place;
+  }
 }
 
 TEST_F(Library, GetsAFileHoweverItNamesItOrIsRefused) {
@@ -295,6 +351,9 @@ INSTANTIATE_TEST_SUITE_P(
                     Failure{"exits", LawFault::crashed, "process, after printing: no convergence"},
                     Failure{"fails", LawFault::crashed, "a failure: the estimator diverged"},
                     Failure{"returns_nan", LawFault::out_of_range, "torque (record 47) is NaN"},
+                    Failure{"opens_the_contactor", LawFault::shut_down, "record 35"},
+                    Failure{"brakes", LawFault::shut_down, "record 36"},
+                    Failure{"trips", LawFault::shut_down, "record 98"},
                     Failure{"hangs", LawFault::overran, "did not return"},
                     Failure{"sleeps", LawFault::crashed, "clock_nanosleep"},
                     Failure{"leaks", LawFault::out_of_memory, "filled its heap"},

@@ -9,7 +9,7 @@
 namespace tidal::law {
 namespace {
 
-// Its state is the time of its last call, as in controllers that work out their own step.
+// Its state is the time of its last call.
 class FakeDiscon final : public Discon {
  public:
   explicit FakeDiscon(std::function<DisconDemand()> demand) : demand_(std::move(demand)) {}
@@ -17,18 +17,9 @@ class FakeDiscon final : public Discon {
   [[nodiscard]] Hash identity() const override { return {}; }
   DisconOutcome call(std::span<const DisconRecord> inputs,
                      std::span<DisconRecord> outputs) override {
-    const float time_s = std::ranges::find(inputs, 2U, &DisconRecord::number)->value;
-    step_s = time_s - std::exchange(time_s_, time_s);
-    const DisconDemand demand = demand_();
-    outputs[0].value = static_cast<float>(demand.pitch_deg * rad_per_deg);
-    outputs[1].value = static_cast<float>(demand.torque_nm);
-    for (DisconRecord& blade : outputs.subspan(2)) {
-      const double offset_deg = demand.blade_offsets_deg.at(blade.number - 42);
-      blade.value = static_cast<float>((demand.pitch_deg + offset_deg) * rad_per_deg);
-    }
-    if (outputs.size() > 2) {
-      for (const DisconRecord& input : inputs) records[input.number] = input.value;
-    }
+    answer(outputs, demand_());
+    for (const DisconRecord& input : inputs) records[input.number] = input.value;
+    time_s_ = records.at(2);
     return {};
   }
   [[nodiscard]] Bytes state() const override {
@@ -39,8 +30,7 @@ class FakeDiscon final : public Discon {
     return state.empty();
   }
 
-  float step_s = 0;
-  std::map<std::uint32_t, float> records;  // of the last call with individual pitch
+  std::map<std::uint32_t, float> records;  // of the last call
 
  private:
   std::function<DisconDemand()> demand_;
@@ -56,7 +46,8 @@ struct Turbine {
         input.handover = std::exchange(handover, std::nullopt);
         input.export_cap_w = export_cap_w;
         input.sensors.power_w = static_cast<std::int32_t>(gain * input.sensors.power_w);
-        const LawStep step = law.step(input);
+        LawStep step = law.step(input);
+        if (restarts_at_once && step.fault == LawFault::shut_down) step = law.step(input);
         EXPECT_EQ(step.fault, LawFault::none) << step.cause;
         return step.actuation;
       });
@@ -67,6 +58,7 @@ struct Turbine {
   ClosedLoop loop{{SeaProfile::flood, 0.05, 1}};
   std::optional<Actuation> handover;
   std::optional<std::int32_t> export_cap_w;
+  bool restarts_at_once = false;  // after a shutdown by its library
   double gain = 1;  // of its power over what the law assumes
   double top_power_w = 0;
 };
@@ -121,6 +113,7 @@ TEST(LibraryLaw, NeverExceedsAPowerLimitForALibraryThatSwingsBetweenExtremes) {
     }};
     LibraryLaw law{library, 10ms};
     Turbine turbine;
+    turbine.restarts_at_once = true;
     turbine.loop.setpoints.power_limit_w = limit_w;
     turbine.run_for(law, 20min);
     EXPECT_NEAR(turbine.top_power_w, limit_w, 0.02 * limit_w);
@@ -171,7 +164,6 @@ TEST(LibraryLaw, ShowsALibraryTheBladesAndPitchesEachNearTheCollective) {
                  {"root_moment_1", "kNm", 1, 0, 900}},
                 {{"pitch_demand_1", "deg", 1e3, 0, 90}, {"pitch_demand_2", "deg", 1e3, 0, 90}}});
   double offset_deg = 2;
-  Format format = 12;
   FakeDiscon library{[&] { return DisconDemand{10, 4'000, {offset_deg, -offset_deg}}; }};
   LibraryLaw law{library, 10ms};
   const auto offsets_mdeg = [&](int azimuth_deg, MeasurementQuality quality) {
@@ -180,9 +172,9 @@ TEST(LibraryLaw, ShowsALibraryTheBladesAndPitchesEachNearTheCollective) {
       inputs.push_back({counts, 0, quality});
     const Actuation command = law.step({.sensors = {2'500, 1'200'000, 10'000, 4'000, 240'000},
                                         .elapsed = 10ms,
-                                        .signals = {&table, &inputs},
-                                        .format = format})
+                                        .signals = {&table, &inputs}})
                                   .actuation;
+    EXPECT_EQ(command.pitch_mdeg, 10'000);
     return std::pair{command.further.counts[0] - command.pitch_mdeg,
                      command.further.counts[1] - command.pitch_mdeg};
   };
@@ -195,12 +187,37 @@ TEST(LibraryLaw, ShowsALibraryTheBladesAndPitchesEachNearTheCollective) {
 
   offset_deg = 40;
   EXPECT_EQ(offsets_mdeg(90, MeasurementQuality::good), std::pair(5'000, -5'000));
-  EXPECT_EQ(offsets_mdeg(180, MeasurementQuality::stale), std::pair(0, 0));
+  EXPECT_EQ(offsets_mdeg(180, MeasurementQuality::stale), std::pair(5'000, -5'000));
   EXPECT_NEAR(library.records.at(60), 90 * rad_per_deg, 1e-6);
+}
 
-  format = newest_format;
-  for (const auto quality : {MeasurementQuality::good, MeasurementQuality::stale})
-    EXPECT_EQ(offsets_mdeg(90, quality), std::pair(5'000, -5'000));
+TEST(LibraryLaw, PitchesEachBladeAlikeForALibraryThatKnowsOnlyCollectivePitch) {
+  const SignalTable table = table_of(
+      {{}, {{"pitch_demand_1", "deg", 1e3, 0, 90}, {"pitch_demand_2", "deg", 1e3, 0, 90}}});
+  const LawFiles files = gather_files(example_library, example_settings, host_options);
+  HostedLaw with_blades{files};
+  HostedLaw without{files};
+  for (int step = 0; step < 300; ++step) {
+    LawInput input = reading(step);
+    input.sensors.rotor_speed_urad_s += 30'000;
+    const Actuation wanted = without.law.step(input).actuation;
+    input.signals = {&table};
+    ASSERT_EQ(with_blades.law.step(input).actuation.further.counts[1], wanted.pitch_mdeg);
+  }
+  EXPECT_TRUE(with_blades.law.library_had_pitch());
+}
+
+// The gain is that of examples/discon/settings.txt, and the rest is from RM1's data sheet.
+TEST(LibraryLaw, GivesALibraryTheRatingsAndTheLastCommandInOpenFastsRecords) {
+  FakeDiscon library{[] { return DisconDemand{7, 8'000}; }};
+  LibraryLaw law{library, 10ms};
+  run(law, 0, 1'000);
+  const std::map<std::uint32_t, double> expected{
+      {7, 1.5708},  {8, -0.17453}, {9, 0.17453},   {11, 0.12217}, {13, 500e3},
+      {14, 552.7e3}, {16, 1.297},  {17, 21.2},     {18, 63.812},  {19, 63.812},
+      {22, 8'300},  {34, 0},       {33, 0.087266}, {95, 1'025},   {109, 460.9e3}};
+  for (const auto& [number, value] : expected)
+    EXPECT_NEAR(library.records.at(number), value, std::abs(value) / 1'000) << number;
 }
 
 // Such a library leaves it to the limiter to hold the rotor, well above rated speed.
@@ -239,29 +256,6 @@ TEST(LibraryLaw, TripsAtTheSameOverspeedAsTheShippedLaw) {
   LawInput input = reading(0);
   input.sensors.rotor_speed_urad_s = rounded(reference_model.overspeed_rad_s() * 1e6) + 1'000;
   EXPECT_EQ(LibraryLaw(library, 10ms).step(input).actuation.trip, Trip::overspeed);
-}
-
-// A cycle of a second keeps this short. The float's error depends only on how large the time gets.
-TEST(LibraryLaw, KeepsTimeToTwoMillisecondsThroughThirtyDaysWithoutAStop) {
-  constexpr Duration cycle = 1'010ms;
-  FakeDiscon library{[] { return DisconDemand{5, 8'000}; }};
-  LibraryLaw law{library, cycle};
-  double worst_error_s = 0;
-  for (int step = 0; cycle * step < 30 * 24h; ++step) {
-    law.step(reading(step));
-    worst_error_s = std::max(worst_error_s, std::abs(library.step_s - in_s(cycle)));
-  }
-  EXPECT_LT(worst_error_s, 0.002);
-}
-
-TEST(LibraryLaw, BeginsAfreshAtFullLoadWithoutATrip) {
-  HostedLibrary library{gather_files(example_library, example_settings, host_options),
-                        host_options};
-  LibraryLaw law{library, 10ms, 7s};
-  Turbine turbine;
-  turbine.run_for(law, 90s);
-  EXPECT_FALSE(turbine.loop.latch().is_set());
-  EXPECT_GT(turbine.loop.rotor().power_w(), 400'000);
 }
 
 TEST(RunningLaw, SwitchesBetweenKindsAtFullLoadWithoutABump) {

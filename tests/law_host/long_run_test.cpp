@@ -14,8 +14,8 @@ class CountingDiscon final : public Discon {
     const float time_s = inputs[1].value;
     has_seen_time_stand |= ++calls > 1 && time_s <= last_time_s;
     last_time_s = time_s;
-    for (DisconRecord& output : outputs) output.value = 0;
-    return {};
+    answer(outputs, {0, 8'300});
+    return {.is_heap_nearly_full = is_heap_nearly_full};
   }
   [[nodiscard]] Bytes state() const override {
     return calls > 0 && !leaked.empty() ? leaked
@@ -28,63 +28,72 @@ class CountingDiscon final : public Discon {
 
   int calls = 0;
   std::vector<std::byte> leaked;
+  bool is_heap_nearly_full = false;
   float last_time_s = 0;
   bool has_seen_time_stand = false;
 };
 
-int calls_remembered(Duration longest_run, std::size_t leaked_bytes = 0) {
-  CountingDiscon library;
-  library.leaked.resize(leaked_bytes);
-  LibraryLaw law{library, 10ms, longest_run};
-  ClosedLoop loop{{SeaProfile::flood, 0.05, 1}};
-  for (Duration left = 90s; left > 0ns; left -= 10ms) {
-    loop.step([&](LawMemory&, const LawInput& input) { return law.step(input).actuation; });
+// A turbine whose flow never slackens. Its library may begin afresh only from a rotor at rest.
+struct River {
+  explicit River(Duration longest_run = longest_library_run) : law(library, 10ms, longest_run) {}
+
+  void run_for(Duration span) {
+    for (; span > 0ns; span -= 10ms) {
+      const int calls_before = library.calls;
+      loop.step([&](LawMemory&, const LawInput& input) { return law.step(input).actuation; });
+      has_rested |= loop.rotor().speed_rad_s() < 1.1 * Ratings::braking_speed_rad_s;
+      if (calls_before != 0 || library.calls == 0) continue;
+      ASSERT_TRUE(std::exchange(has_rested, false)) << "it began afresh under load";
+      ++beginnings;
+    }
+    EXPECT_FALSE(loop.latch().is_set());
   }
-  return library.calls;
-}
 
-// Seven seconds stand for the nine hours.
+  // Sets both counts of the calls, to spare the test the hours before.
+  void skip_to(int calls) {
+    const auto memory = law.memory();
+    const auto bytes = as_bytes(std::span{&library.calls, 1});
+    const auto count = std::search(memory.begin(), memory.end(), bytes.begin(), bytes.end());
+    ASSERT_TRUE(count != memory.end());
+    library.calls = calls;
+    std::ranges::copy(bytes, count);
+  }
+
+  CountingDiscon library;
+  LibraryLaw law;
+  ClosedLoop loop{{SeaProfile::flood, 0.05, 1}};
+  bool has_rested = true;
+  int beginnings = 0;
+};
+
+// Thirty seconds stand for the nine hours.
 TEST(ALongRun, CostsALibraryNoneOfItsStateWhileTheTurbineGenerates) {
-  EXPECT_EQ(calls_remembered(7s), calls_remembered(longest_library_run));
+  River river{30s};
+  river.run_for(3min);
+  EXPECT_EQ(river.beginnings, 1);
 }
 
-TEST(ALongRun, BlanksALibraryThatWouldRunOutOfRoom) {
-  EXPECT_LE(calls_remembered(7s, largest_library_state_bytes - 1'000), 700);
+TEST(ALongRun, ParksTheTurbineOfALibraryThatWouldRunOutOfRoomAndStartsItAgain) {
+  for (const bool is_heap : {false, true}) {
+    River river{30s};
+    river.library.is_heap_nearly_full = is_heap;
+    river.library.leaked.resize(is_heap ? 0 : largest_library_state_bytes - 1'000);
+    river.run_for(3min);
+    EXPECT_GE(river.beginnings, 3);
+  }
 }
 
 // A float tells one cycle of 10 ms from the next for 36.4 hours.
-constexpr int resolved_calls = 13'107'200;
-
-// Sets the law's count of calls to just short of that, and goes on past it.
-CountingDiscon past_the_floats_reach() {
-  CountingDiscon library;
-  LibraryLaw law{library, 10ms};
-  const auto run_for = [&](int steps) {
-    for (int step = 0; step < steps; ++step) {
-      LawInput input = reading(step);
-      input.format = 13;
-      law.step(input);
-    }
-  };
-  run_for(1'234);
-  const auto memory = law.memory();
-  const auto calls = as_bytes(std::span{&library.calls, 1});
-  const auto count = std::search(memory.begin(), memory.end(), calls.begin(), calls.end());
-  EXPECT_TRUE(count != memory.end());
-  library.calls = resolved_calls - 1'000;
-  if (count != memory.end()) std::ranges::copy(calls, count);
-  run_for(2'000);
-  return library;
-}
-
-TEST(ALongRun, NeverShowsALibraryOneTimeTwice) {
-  const CountingDiscon library = past_the_floats_reach();
-  EXPECT_NEAR(library.calls, 1'000, 2);
-  EXPECT_FALSE(library.has_seen_time_stand);
-}
-
-TEST(ALongRun, DISABLED_CostsALibraryNoStateEvenInARiver) {
-  EXPECT_GT(past_the_floats_reach().calls, resolved_calls);
+TEST(ALongRun, ParksTheTurbineOnceBeforeALibraryWouldSeeOneTimeTwice) {
+  River river;
+  river.run_for(1min);
+  river.skip_to(static_cast<int>(35h / 10ms));
+  river.run_for(50min);
+  EXPECT_EQ(river.beginnings, 1);
+  river.run_for(50min);
+  EXPECT_EQ(river.beginnings, 2);
+  EXPECT_FALSE(river.library.has_seen_time_stand);
+  EXPECT_GT(river.loop.rotor().power_w(), 400'000);
 }
 
 }  // namespace

@@ -61,6 +61,19 @@ inline LawInput reading(int step) {
           .elapsed = 10ms};
 }
 
+// For a library that is a plain function. As most do, it puts blade 1's pitch in record 45.
+inline void answer(std::span<DisconRecord> outputs, const DisconDemand& demand) {
+  const auto pitch_of = [&](std::size_t blade) {
+    return static_cast<float>((demand.pitch_deg + demand.blade_offsets_deg.at(blade)) * rad_per_deg);
+  };
+  for (auto& [number, value] : outputs) {
+    value = number == discon_output::contactor ? 1 : 0;
+    if (number == discon_output::torque) value = static_cast<float>(demand.torque_nm);
+    if (number == discon_output::pitch) value = pitch_of(0);
+    if (number >= 42 && number <= 44) value = pitch_of(number - 42);
+  }
+}
+
 inline std::vector<std::byte> checkpoint_of(const RunningLaw& law) {
   std::vector<std::byte> room(largest_checkpoint_bytes);
   room.resize(law.checkpoint(room).size());

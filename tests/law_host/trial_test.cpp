@@ -81,7 +81,8 @@ TEST(LibraryTrial, NamesTheFilesThatWereAskedForInVain) {
 
 TEST(LibraryTrial, RefusesALibraryThatDoesNotControl) {
   EXPECT_THAT(verdict_on("never_pitches"), HasSubstr("does not hold the rotor's speed"));
-  EXPECT_THAT(verdict_on("always_feathers"), HasSubstr("less than half"));
+  EXPECT_THAT(verdict_on("always_feathers"), HasSubstr("it shut the turbine down"));
+  EXPECT_THAT(verdict_on("hardly_loads"), HasSubstr("less than half"));
 }
 
 // NREL's ROSCO, unchanged, with its settings for the simulated turbine.

@@ -1,12 +1,13 @@
 #include "core/law/library_law.hpp"
 
 #include <bit>
-#include <cmath>
+#include <utility>
 
 #include "core/control/arithmetic.hpp"
 #include "core/control/power_surplus.hpp"
 #include "core/control/protection.hpp"
 #include "core/control/shipped_laws.hpp"
+#include "core/law/shutdown_check.hpp"
 
 namespace tidal {
 namespace {
@@ -22,12 +23,14 @@ constexpr double power_ramp_w_s = shipped_parameters[3].maximum * 1e3;
 constexpr double rated_torques_per_s = 4.8;
 constexpr double largest_torque_step = 0.09;  // of rated, however many cycles were missed
 constexpr double pitch_lead_deg = 1;
-constexpr double largest_blade_offset_deg = 5;
 
 // How fast a library may take the load off, in rated torques.
 constexpr double shed_torques_per_s = 0.3;
 constexpr double settling_torques_per_s = 0.02;
 constexpr Duration settling_time = 5s;
+
+// No regulator asks for this much pitch of a rotor that is below half speed.
+constexpr double stopping_pitch_deg = 80;
 
 // Kept in the law's memory, after the shipped law's own state.
 struct OverrideState {
@@ -35,15 +38,16 @@ struct OverrideState {
   double torque_nm;
   double power_ceiling_w;
   Protection protection;
-  std::uint32_t calls;  // of the library, since its start-up
   Mode mode;
   std::uint8_t initialized;
   PowerSurplus surplus;
+  std::uint32_t unused;  // so that there is no padding
 };
 
-// From format 13, the last offsets of the blades follow that.
+// The last offsets of the blades follow that, and then the LibraryRun.
 using BladeOffsets = decltype(DisconDemand::blade_offsets_deg);
 constexpr std::size_t offsets_at = pitch_and_brake_bytes + sizeof(OverrideState);
+constexpr std::size_t run_at = offsets_at + sizeof(BladeOffsets);
 
 // The shipped law as the limiter, with its target above the library's unless an operator lowered
 // it.
@@ -76,9 +80,10 @@ void ramp_ceiling(OverrideState& state, const LawInput& input, double step_s) {
 
 // The load falls no faster than pitch can shed it. At first it falls more slowly still: a library
 // that begins at full load has the filters and integrators of its start-up, and asks for far less.
-double least_torque_nm(const OverrideState& state, const Ratings& rated, Duration cycle) {
+double least_torque_nm(const OverrideState& state, std::uint32_t calls, const Ratings& rated,
+                       Duration cycle) {
   const double torques_per_s =
-      cycle * state.calls > settling_time ? shed_torques_per_s : settling_torques_per_s;
+      cycle * calls > settling_time ? shed_torques_per_s : settling_torques_per_s;
   return state.torque_nm - torques_per_s * rated.torque_nm * in_s(cycle);
 }
 
@@ -124,25 +129,6 @@ bool are_blades_measured(const DeclaredSignals& signals) {
           std::ranges::all_of(root_moment, is_fine));
 }
 
-// Only the blades' differences from their mean are theirs, so the limits on the collective pitch
-// hold. A library that pitches each blade need not give a collective pitch at all.
-bool take_blades(std::span<const DisconRecord> blades, DisconDemand& demand) {
-  if (blades.empty()) return true;
-  double sum_deg = 0;
-  for (const DisconRecord& blade : blades) sum_deg += blade.value / rad_per_deg;
-  if (!std::isfinite(sum_deg)) return false;
-  const double mean_deg = sum_deg / static_cast<double>(blades.size());
-  double widest_deg = largest_blade_offset_deg;
-  for (std::size_t index = 0; index < blades.size(); ++index) {
-    demand.blade_offsets_deg[index] = blades[index].value / rad_per_deg - mean_deg;
-    widest_deg = std::max(widest_deg, std::fabs(demand.blade_offsets_deg[index]));
-  }
-  for (double& offset_deg : demand.blade_offsets_deg)
-    offset_deg *= largest_blade_offset_deg / widest_deg;
-  demand.pitch_deg = std::max(demand.pitch_deg, mean_deg);
-  return true;
-}
-
 void pitch_each_blade(Actuation& command, const DisconDemand& wanted,
                       const DeclaredSignals& signals) {
   for (std::size_t blade = 0; blade < wanted.blade_offsets_deg.size(); ++blade) {
@@ -152,39 +138,57 @@ void pitch_each_blade(Actuation& command, const DisconDemand& wanted,
   }
 }
 
+DisconAnswer shut_down(std::string_view cause) { return {{LawFault::shut_down, cause}}; }
+
+double within_travel(double pitch_deg) {
+  return std::clamp(pitch_deg, 0.0, Ratings::feathered_deg);
+}
+
 }  // namespace
 
-LawStep LibraryLaw::step(const LawInput& input) {
+// The library's part in one spell of generating, and in the stop that ends it.
+struct LibraryLaw::LibraryRun {
+  double pitch_deg;     // that it last asked for
+  std::uint32_t calls;  // zero while it is blank
+  ShutdownCheck check;
+  std::uint8_t has_connected;  // it has had the contactor closed
+  std::uint8_t is_ending;      // the turbine may not generate until the library has begun afresh
+  std::array<std::uint8_t, 2> unused;
+};
+
+LawStep LibraryLaw::step(const LawInput& given) {
   auto state = load<OverrideState, pitch_and_brake_bytes>(memory_);
+  auto run = load<LibraryRun, run_at>(memory_);
+  LawInput input = given;
+  if (run.is_ending != 0) input.setpoints.run = false;
   const Assessment assessment = state.protection.examine(input.sensors, input.ratings);
   Actuation command = step_limiter(memory_, input);
   command.trip = assessment.trip;
   state.mode = command.mode;
   library_had_pitch_ = false;
 
-  DisconDemand wanted;
-  if (input.format >= 13) wanted.blade_offsets_deg = load<BladeOffsets, offsets_at>(memory_);
+  DisconDemand wanted{.blade_offsets_deg = load<BladeOffsets, offsets_at>(memory_)};
   // The library is never shown a reading that is not plausible. The last command is held instead.
   if (assessment.usable && are_blades_measured(input.signals)) {
-    wanted = {};
     const double step_s = in_s(std::clamp<Duration>(input.elapsed, 0ns, 100ms));
     if (state.initialized == 0 || input.stop_latched) take_over(state, input);
+    // A safe stop only pauses the library until the rotor is at rest, since it may be ridden through.
     const bool generating = command.mode == Mode::generating && !input.stop_latched;
-    if (!generating || has_run_out(state.calls, input.format)) {
-      blank_library();
-      state.calls = 0;
+    if (command.mode != Mode::generating && run.calls > 0) run.is_ending = 1;
+    const DisconAnswer answer =
+        generating ? regulate(run, input, state.pitch_deg) : end_run(run, input);
+    lost_ = lost_ || answer.outcome.lost;
+    if (answer.has_failed() || lost_) {
+      reset();
+      return {{}, answer.outcome.fault, answer.outcome.cause, lost_};
     }
+    wanted = answer.demand;
     DisconDemand demand{command.pitch_mdeg / 1e3, static_cast<double>(command.torque_nm)};
     if (generating) {
-      const DisconOutcome outcome = ask_library(input, state.calls, wanted);
-      lost_ = lost_ || outcome.lost;
-      if (outcome.fault != LawFault::none || lost_) {
-        reset();
-        return {{}, outcome.fault, outcome.cause, lost_};
-      }
       state.surplus.observe(input, state.torque_nm, state.power_ceiling_w, step_s);
       ramp_ceiling(state, input, step_s);
-      wanted.torque_nm = std::max(wanted.torque_nm, least_torque_nm(state, input.ratings, cycle_));
+      wanted.torque_nm =
+          std::max(wanted.torque_nm, least_torque_nm(state, run.calls, input.ratings, cycle_));
       demand = limited(wanted, command, state, input);
       library_had_pitch_ = wanted.pitch_deg + 1e-3 >= demand.pitch_deg;
     } else {
@@ -193,7 +197,8 @@ LawStep LibraryLaw::step(const LawInput& input) {
     move_towards(state, demand, input, step_s);
   }
   store<pitch_and_brake_bytes>(memory_, state);
-  if (input.format >= 13) store<offsets_at>(memory_, wanted.blade_offsets_deg);
+  store<offsets_at>(memory_, wanted.blade_offsets_deg);
+  store<run_at>(memory_, run);
 
   if (state.initialized == 1) {
     command.pitch_mdeg = rounded(std::clamp(state.pitch_deg, 0.0, Ratings::feathered_deg) * 1e3);
@@ -203,39 +208,56 @@ LawStep LibraryLaw::step(const LawInput& input) {
   return {.actuation = command, .lost = lost_};
 }
 
-bool LibraryLaw::has_run_out(std::uint32_t calls, Format format) const {
-  const bool is_long = cycle_ * calls >= longest_run_;
-  if (format < 13) return is_long;
-  const auto next_s = static_cast<float>(in_s(cycle_ * (calls + 1)));
-  const auto next_float_s = std::bit_cast<float>(std::bit_cast<std::uint32_t>(next_s) + 1);
-  const bool is_time_too_coarse = next_float_s - next_s > in_s(cycle_);
-  return is_time_too_coarse ||
-         (is_long && library_->state().size() > largest_library_state_bytes * 7 / 8);
+DisconAnswer LibraryLaw::regulate(LibraryRun& run, const LawInput& input,
+                                  double commanded_pitch_deg) {
+  DisconAnswer answer = ask(*library_, {input.sensors, input.ratings, cycle_, ++run.calls,
+                                        input.signals, commanded_pitch_deg});
+  if (answer.has_failed()) return answer;
+  if (!answer.stop.empty()) return shut_down(answer.stop);
+  if (answer.demand.pitch_deg >= stopping_pitch_deg &&
+      input.sensors.rotor_speed_urad_s < input.ratings.speed_urad_s / 2) {
+    return shut_down("it shut the turbine down, by feathering the blades");
+  }
+  // A library may keep the contactor open until the rotor has reached its own cut-in speed.
+  if (answer.is_contactor_open && run.has_connected != 0)
+    return shut_down("it shut the turbine down, by opening the contactor (record 35)");
+  if (answer.is_contactor_open) answer.demand.torque_nm = 0;
+  run.has_connected = answer.is_contactor_open ? 0 : 1;
+  run.pitch_deg = within_travel(answer.demand.pitch_deg);
+  if (has_run_out(run.calls, answer.outcome)) run.is_ending = 1;
+  return answer;
 }
 
-DisconOutcome LibraryLaw::ask_library(const LawInput& input, std::uint32_t& calls,
-                                      DisconDemand& demand) {
-  std::array<DisconRecord, discon_outputs.size() + known_signal::blade_demand.size()> room;
-  const std::size_t blades = has_individual_pitch(input.signals) ? blades_of(input.signals) : 0;
-  const std::span outputs = std::span{room}.first(discon_outputs.size() + blades);
-  for (std::size_t index = 0; index < outputs.size(); ++index) {
-    outputs[index].number =
-        index < discon_outputs.size()
-            ? discon_outputs[index].number
-            : static_cast<std::uint32_t>(first_blade_record + index - discon_outputs.size());
+// The answer has no demand, since none of what the library now asks for is obeyed.
+DisconAnswer LibraryLaw::end_run(LibraryRun& run, const LawInput& input) {
+  if (run.is_ending == 0) return {};
+  if (run.calls == 0) {
+    if (input.sensors.rotor_speed_urad_s / 1e6 < Ratings::braking_speed_rad_s) run = {};
+    return {};
   }
-  const DisconOutcome outcome = library_->call(
-      records_of({input.sensors, input.ratings, cycle_, ++calls, input.signals}), outputs);
-  if (outcome.fault != LawFault::none || outcome.lost) return outcome;
-  for (std::size_t index = 0; const DisconOutput& output : discon_outputs) {
-    const float value = outputs[index++].value;
-    if (!std::isfinite(value)) return {LawFault::out_of_range, output.if_not_finite};
-    demand.*output.demand = value * output.scale;
-  }
-  if (!take_blades(outputs.last(blades), demand)) {
-    return {LawFault::out_of_range, "a blade's pitch (records 42 to 44) is NaN or infinite"};
+  Sensors shown = at_half_speed(input.ratings);
+  shown.pitch_mdeg = rounded(run.pitch_deg * 1e3);
+  const DisconAnswer answer = ask(
+      *library_, {shown, input.ratings, cycle_, ++run.calls, {input.signals.table}, run.pitch_deg});
+  if (answer.has_failed()) return answer;
+  const double before_deg = std::exchange(run.pitch_deg, within_travel(answer.demand.pitch_deg));
+  const LibraryIntent intent = run.check.observe(before_deg, run.pitch_deg, cycle_);
+  if (intent == LibraryIntent::to_stop)
+    return shut_down("it shut the turbine down, and would not turn the blades back to the flow");
+  if (intent == LibraryIntent::to_run) {
+    blank_library();
+    run.calls = 0;
   }
   return {};
+}
+
+bool LibraryLaw::has_run_out(std::uint32_t calls, const DisconOutcome& last) const {
+  const auto latest_s = static_cast<float>(in_s(cycle_ * calls + ShutdownCheck::longest));
+  const auto next_float_s = std::bit_cast<float>(std::bit_cast<std::uint32_t>(latest_s) + 1);
+  const bool is_time_too_coarse = next_float_s - latest_s > in_s(cycle_);
+  const bool is_nearly_full =
+      last.is_heap_nearly_full || library_->state().size() > largest_library_state_bytes * 7 / 8;
+  return is_time_too_coarse || (is_nearly_full && cycle_ * calls >= longest_run_);
 }
 
 Hash LibraryLaw::digest() const {

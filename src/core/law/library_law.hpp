@@ -1,23 +1,26 @@
 // A DISCON library as a turbine's law. Such a library only regulates: it does not start, stop,
 // brake or curtail a turbine. So the shipped law runs beside it, and has the last word:
 //
-//   not generating   the shipped law commands alone, and the library is blank
+//   not generating   the shipped law commands alone
 //   generating       the library commands, but never less pitch than holds the speed limit, and
 //                    never more torque than the power limit allows
 //
 // That is override control. The shipped law's loop follows the measured pitch while it is not
 // selected, so either side takes over without a bump.
+//
+// A library begins afresh at each start of the turbine, and at no other time. Its state is erased
+// only during a stop, and only once it is known not to hold a shutdown: see shutdown_check.hpp. If
+// the library stops the turbine in any way, that is the fault `shut_down`, which latches.
 #pragma once
 
-#include "core/law/discon.hpp"
+#include "core/law/discon_answer.hpp"
 #include "core/law/running_law.hpp"
 
 namespace tidal {
 
-// DISCON's time is a 32-bit float. Up to here it resolves 2 ms, and after 36 hours it cannot tell
-// one cycle from the next. So a library's time counts from when the turbine began to generate. A
-// tide turns sooner than this, and a library's test shows that its state has room for so long.
-// After that it begins afresh, but from format 13 only once its time or its room runs out.
+// A library's test shows that its state and heap have room for this long, which outlasts a tide.
+// Its turbine is stopped and started again if either is nearly full after that. So it is before
+// DISCON's time, a 32-bit float, fails to tell one cycle from the next: after 36 hours at 10 ms.
 inline constexpr Duration longest_library_run = 9h;
 
 class LibraryLaw final : public RunningLaw {
@@ -37,9 +40,12 @@ class LibraryLaw final : public RunningLaw {
   [[nodiscard]] bool library_had_pitch() const { return library_had_pitch_; }
 
  private:
-  [[nodiscard]] bool has_run_out(std::uint32_t calls, Format format) const;
+  struct LibraryRun;
+
+  DisconAnswer regulate(LibraryRun& run, const LawInput& input, double commanded_pitch_deg);
+  DisconAnswer end_run(LibraryRun& run, const LawInput& input);
+  [[nodiscard]] bool has_run_out(std::uint32_t calls, const DisconOutcome& last) const;
   void blank_library();
-  DisconOutcome ask_library(const LawInput& input, std::uint32_t& calls, DisconDemand& demand);
 
   Discon* library_;
   Duration cycle_;

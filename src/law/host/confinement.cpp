@@ -17,6 +17,7 @@
 #include <optional>
 
 #include "law/host/guarded_call.hpp"
+#include "law/host/imaginary_machine.hpp"
 #include "law/host/loading.hpp"
 
 namespace tidal::law {
@@ -36,10 +37,10 @@ struct ConfinementState {
 std::map<std::string_view, int> descriptors;
 
 const sigset_t no_signals{};
+constexpr int first_scratch_descriptor = 500;  // above those of a law's files
+constexpr off_t largest_scratch_bytes = 16 * mib;
 constexpr int log_descriptor = 1'000;  // which is never open: reading from it is a fault
 constexpr int ordinary_policy = SCHED_OTHER | SCHED_RESET_ON_FORK;
-
-using Arguments = std::array<greg_t, 6>;
 
 class SystemCallFilter {
  public:
@@ -114,16 +115,59 @@ std::optional<int> find_passed(std::string_view name, std::string_view path,
   return std::nullopt;
 }
 
-std::optional<int> find_input(std::string_view path) {
+std::string_view within_working_folder(std::string_view path) {
+  if (path.starts_with(working_folder) && path.substr(working_folder.size()).starts_with('/')) {
+    path.remove_prefix(std::min(path.find_first_not_of('/', working_folder.size()), path.size()));
+  }
   while (path.starts_with("./") && path.find_first_not_of('/', 1) != std::string_view::npos) {
     path.remove_prefix(path.find_first_not_of('/', 1));
   }
+  return path;
+}
+
+// Every machine has these folders, so to say that they exist hides nothing. None can be listed.
+bool is_standard_folder(std::string_view path) {
+  while (path.size() > 1 && path.ends_with('/')) path.remove_suffix(1);
+  return path == "." || path == working_folder || path == "/tmp" || path == "/";
+}
+
+greg_t describe_folder(greg_t status) {
+  *at_address<struct stat>(status) = {.st_nlink = 1, .st_mode = S_IFDIR | S_IRWXU};
+  return 0;
+}
+
+std::optional<int> find_input(std::string_view path) {
+  path = is_standard_folder(path) && path.starts_with(working_folder) ? "."
+                                                                      : within_working_folder(path);
   if (is_asked_for_by_libc(path)) return std::nullopt;
   return find_passed(path, path, confinement.mailbox->missing_files);
 }
 
+// As tmpfile, mkstemp and Fortran's scratch files ask for one.
+bool is_scratch(greg_t flags) {
+  const bool is_private = (flags & O_TMPFILE) == O_TMPFILE || (flags & O_EXCL) != 0;
+  return is_private && (flags & O_ACCMODE) == O_RDWR;
+}
+
+// Unlike a log, a scratch file is written in order to be read, so it keeps what it is given.
+greg_t open_scratch() {
+  const int memory = memfd_create("scratch", 0);
+  const greg_t descriptor = or_errno(fcntl(memory, F_DUPFD, first_scratch_descriptor));
+  close(memory);
+  return descriptor;
+}
+
+greg_t write_scratch(int descriptor, std::span<const iovec> parts) {
+  const off_t at = lseek(descriptor, 0, SEEK_CUR);
+  if (at > largest_scratch_bytes) abandon_call("it wrote more than 16 MiB to a temporary file");
+  const ssize_t bytes = pwritev(descriptor, parts.data(), static_cast<int>(parts.size()), at);
+  if (bytes > 0) lseek(descriptor, bytes, SEEK_CUR);
+  return or_errno(bytes);
+}
+
 // Each opening gets its own copy, and so its own position. A new file is empty, and stays so.
 greg_t open_input(const char* path, greg_t flags) {
+  if (is_scratch(flags)) return open_scratch();
   const bool reads = (flags & O_ACCMODE) != O_WRONLY && (flags & O_TRUNC) == 0;
   const std::optional<int> input = reads ? find_input(path) : std::nullopt;
   if (!input && (flags & O_CREAT) == 0) return -ENOENT;
@@ -162,20 +206,22 @@ std::optional<greg_t> answer_at_start_up(const siginfo_t& info, const Arguments&
       return open_input(path, arguments[2]);
     case SYS_newfstatat: {
       if (*path == '\0') return or_errno(syscall(SYS_fstat, arguments[0], arguments[2]));
+      if (!linking && is_standard_folder(path)) return describe_folder(arguments[2]);
       const std::optional<int> input = linking ? std::nullopt : find_input(path);
       return input ? or_errno(syscall(SYS_fstat, *input, arguments[2])) : -ENOENT;
     }
     case SYS_mprotect:
       if (!linking || (arguments[2] & PROT_GROWSDOWN) == 0) return std::nullopt;
       abandon_call("it asks for an executable stack; link it with -z noexecstack");
-    case SYS_readlink: return -EINVAL;
-    case SYS_access: return find_input(path) ? 0 : -ENOENT;
-    case SYS_unlink: return 0;
+    case SYS_access:
+    case SYS_faccessat: return is_standard_folder(path) || find_input(path) ? 0 : -ENOENT;
     default: return std::nullopt;
   }
 }
 
-greg_t drop_output(greg_t descriptor, std::span<const iovec> parts) {
+greg_t take_output(greg_t descriptor, std::span<const iovec> parts) {
+  if (confinement.stage != HostStage::running && descriptor >= first_scratch_descriptor)
+    return write_scratch(static_cast<int>(descriptor), parts);
   greg_t bytes = 0;
   for (const iovec& part : parts) {
     if (descriptor <= STDERR_FILENO)
@@ -189,7 +235,7 @@ greg_t drop_output(greg_t descriptor, std::span<const iovec> parts) {
 // change its settings, so that is a fault.
 std::optional<greg_t> open_later(std::string_view path, greg_t flags) {
   if (is_asked_for_by_libc(path)) return -ENOENT;
-  if ((flags & O_CREAT) == 0) return std::nullopt;
+  if ((flags & O_CREAT) == 0 && !is_scratch(flags)) return std::nullopt;
   if (path == confinement.looked_for.data()) confinement.looked_for.front() = '\0';
   return log_descriptor;
 }
@@ -197,38 +243,48 @@ std::optional<greg_t> open_later(std::string_view path, greg_t flags) {
 // Fortran looks for a log before it creates it, so this fault waits for the end of the call.
 greg_t look_for_later(std::string_view path) {
   if (path.empty()) return -EBADF;
+  if (is_standard_folder(path)) return 0;
   if (confinement.looked_for.front() == '\0' && !is_asked_for_by_libc(path)) {
     append_text(confinement.looked_for, path);
   }
   return -ENOENT;
 }
 
-// These are what printing and aborting need. No answer depends on the machine or the process.
+// These are what printing, logging and aborting need. No answer depends on the machine or the process.
 std::optional<greg_t> answer_at_any_time(int call, const Arguments& arguments) {
   switch (call) {
     case SYS_write: {
       const iovec text{at_address<void>(arguments[1]), static_cast<std::size_t>(arguments[2])};
-      return drop_output(arguments[0], {&text, 1});
+      return take_output(arguments[0], {&text, 1});
     }
     case SYS_writev:
-      return drop_output(arguments[0],
+      return take_output(arguments[0],
                          {at_address<iovec>(arguments[1]), static_cast<std::size_t>(arguments[2])});
     case SYS_openat: return open_later(at_address<char>(arguments[1]), arguments[2]);
-    case SYS_newfstatat: return look_for_later(at_address<char>(arguments[1]));
+    case SYS_newfstatat: {
+      const greg_t found = look_for_later(at_address<char>(arguments[1]));
+      return found == 0 ? describe_folder(arguments[2]) : found;
+    }
+    case SYS_access: return look_for_later(at_address<char>(arguments[0]));
+    case SYS_faccessat: return look_for_later(at_address<char>(arguments[1]));
+    case SYS_fstat: return -EBADF;
+    case SYS_readlink: return -EINVAL;
     case SYS_ioctl: return -ENOTTY;
+    case SYS_fcntl: return arguments[1] == F_GETFL ? O_RDWR : 0;
     case SYS_lseek:
     case SYS_ftruncate:
+    case SYS_fsync:
+    case SYS_fdatasync:
     case SYS_close:
+    case SYS_unlink:
     case SYS_rt_sigaction:
     case SYS_rt_sigprocmask: return 0;
-    case SYS_getpid:
-    case SYS_gettid: return 1;
     case SYS_futex:
       if ((arguments[1] & FUTEX_CMD_MASK) == FUTEX_WAKE) return 0;
       abandon_call("it waited for a lock, and has no other thread to release that");
     case SYS_tgkill: abandon_call("it aborted");
     case SYS_exit_group: abandon_call("it tried to end its process");
-    default: return std::nullopt;
+    default: return answer_about_the_machine(call, arguments);
   }
 }
 
@@ -241,7 +297,7 @@ bool confine_for_start_up(HostMailbox& mailbox, std::span<char* const> input_nam
   filter.allow({SYS_read, SYS_pread64, SYS_lseek, SYS_close, SYS_close_range, SYS_fcntl, SYS_fstat,
                 SYS_memfd_create, SYS_sendfile, SYS_munmap, SYS_madvise, SYS_brk, SYS_prctl,
                 SYS_seccomp, SYS_mlockall});
-  filter.allow_if(SYS_prlimit64, {0, SCMP_CMP_EQ, 0});
+  filter.allow_if(SYS_pwritev, {0, SCMP_CMP_GE, first_scratch_descriptor});
   // Shared memory would be common to all the copies of a template.
   filter.allow_if(SYS_mmap, {0, SCMP_CMP_NE, 0}, {3, SCMP_CMP_MASKED_EQ, MAP_SHARED, 0});
   filter.allow_if(SYS_mmap, {3, SCMP_CMP_EQ, MAP_PRIVATE});  // the linker's list of libraries

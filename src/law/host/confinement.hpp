@@ -2,9 +2,9 @@
 // signal, whose handler either answers in the kernel's place or ends the library's call. No call
 // that names a file ever reaches the kernel, not even the dynamic linker's.
 //
-//   at start-up   it can open its input files, which are copies in memory, and no others
+//   at start-up   it can open its input files, which are copies in memory, and scratch files
 //   afterwards    it can read nothing, and the process holds no file or socket
-//   always        what it prints or logs is dropped
+//   always        what it prints or logs is dropped, and the machine is an imaginary one
 #pragma once
 
 #include <sched.h>

@@ -39,11 +39,12 @@ struct HeapHeader {
   std::size_t used_bytes;  // after this header
   std::size_t exhausted;
   std::array<void*, 32> free_blocks;  // by the logarithm of their size
+  std::uint64_t random_state;         // see imaginary_machine.cpp
   std::int32_t failure;
   std::array<char, 256> input_name;
-  std::array<char, 16> output_name;
   std::array<char, 1024> message;
   std::array<float, 4096> records;
+  std::array<char, 8192> output_name;  // in which a library may return the names of what it logs
 };
 
 inline HeapHeader& heap_header() { return *at_address<HeapHeader>(heap_address); }

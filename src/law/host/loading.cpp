@@ -50,16 +50,6 @@ bool is_the_librarys(const link_map& object) {
   return object.l_addr - arena_address < arena_slots * arena_slot_bytes;
 }
 
-// Each word counts with an odd factor of its own, so any one flipped bit changes the sum.
-std::uint64_t checksum_of(std::uintptr_t begin, std::size_t bytes) {
-  constexpr std::size_t word_bytes = sizeof(std::uint64_t);
-  std::uint64_t sum = 0;
-  for (std::uintptr_t at = begin / word_bytes * word_bytes; at < begin + bytes; at += word_bytes) {
-    sum += *at_address<std::uint64_t>(at) * (at + 1);
-  }
-  return sum;
-}
-
 }  // namespace
 
 DisconFunction load_library() {
@@ -84,18 +74,19 @@ bool track_globals(WrittenPages& pages) {
   return true;
 }
 
-std::uint64_t checksum_of_library() {
+bool scrub_library(Scrubber& scrubber) {
   // The first block begins within a page of the header's end.
   const std::size_t heap_bytes = sizeof(HeapHeader) + page_bytes + heap_header().used_bytes;
-  std::uint64_t sum = checksum_of(heap_address, std::min(heap_bytes, heap_room_bytes));
+  bool fits = scrubber.add(heap_address, heap_address + std::min(heap_bytes, heap_room_bytes));
   for (const link_map* object = runtime->l_next; object != nullptr; object = object->l_next) {
     if (!is_the_librarys(*object)) continue;
     for (const Elf64_Phdr& segment : segments_of(*object)) {
       if (segment.p_type != PT_LOAD || (segment.p_flags & PF_R) == 0) continue;
-      sum += checksum_of(object->l_addr + segment.p_vaddr, segment.p_memsz);
+      const std::uintptr_t begin = object->l_addr + segment.p_vaddr;
+      fits = fits && scrubber.add(begin, begin + segment.p_memsz);
     }
   }
-  return sum;
+  return fits;
 }
 
 }  // namespace tidal::law

@@ -3,7 +3,7 @@
 // not.
 #pragma once
 
-#include "law/host/pages.hpp"
+#include "law/host/scrubber.hpp"
 
 namespace tidal::law {
 
@@ -20,7 +20,8 @@ DisconFunction load_library();
 // Tracks the globals of all that was loaded. Returns false if they are too many.
 [[nodiscard]] bool track_globals(WrittenPages& pages);
 
-// Of its code, globals and heap, and those of the libraries that it uses.
-std::uint64_t checksum_of_library();
+// Adds its heap, code and globals, and those of the libraries that it uses. Returns false if they
+// are too many.
+[[nodiscard]] bool scrub_library(Scrubber& scrubber);
 
 }  // namespace tidal::law

@@ -21,6 +21,7 @@ namespace {
 
 HostMailbox* mailbox = nullptr;
 WrittenPages pages;
+Scrubber scrubber;
 DisconFunction discon = nullptr;
 
 // The library's state as the last request left it, and room to find it again.
@@ -30,8 +31,10 @@ std::size_t left_words = 0;
 
 // A bit that has flipped meanwhile may have flipped in another replica too, and the two would then
 // outvote the sound one. A replica that loses its library votes for nothing, and joins again.
-void end_if_state_is_damaged() {
-  if (pages.write_difference(found_state) != left_words ||
+void end_if_damaged() {
+  constexpr std::size_t scrubbed_pages = 2;  // so that a pass over ROSCO takes ten seconds
+  if (!scrubber.are_next_intact(pages, scrubbed_pages) ||
+      pages.write_difference(found_state) != left_words ||
       !std::ranges::equal(std::span{found_state}.first(left_words),
                           std::span{left_state}.first(left_words))) {
     end_process();
@@ -67,6 +70,22 @@ float& record(std::uint32_t number) {
   return records[(number - 1) % records.size()];
 }
 
+// Sets the records that Tidal never writes again. The log lies where OpenFAST has it, above all the
+// records that have a meaning.
+void describe_arguments(const char* input_name) {
+  HeapHeader& heap = heap_header();
+  append_text(heap.input_name, input_name);
+  append_text(heap.output_name, "law.out");
+  record(35) = 1;  // the contactor is closed until the library opens it
+  record(49) = static_cast<float>(heap.message.size());
+  record(50) = static_cast<float>(std::strlen(heap.input_name.data()) + 1);
+  record(51) = static_cast<float>(std::strlen(heap.output_name.data()) + 1);
+  record(62) = 300;  // the most values that it may log
+  record(63) = 165;  // the first record of those
+  record(64) = static_cast<float>(heap.output_name.size());
+  record(129) = static_cast<float>(heap.records.size());
+}
+
 void put_inputs() {
   for (const NumberedValue& input : std::span{mailbox->records}.first(mailbox->input_count)) {
     record(input.number) = input.value;
@@ -95,12 +114,7 @@ HostAnswer start_up(std::span<char* const> input_names) {
   if (!map_at(stack_address, stack_bytes) || !map_at(heap_address, heap_room_bytes)) {
     return refuse("there is no memory for it");
   }
-  HeapHeader& heap = heap_header();
-  append_text(heap.input_name, input_names.front());
-  append_text(heap.output_name, "law.out");
-  record(49) = static_cast<float>(heap.message.size());
-  record(50) = static_cast<float>(std::strlen(heap.input_name.data()) + 1);
-  record(51) = static_cast<float>(std::strlen(heap.output_name.data()) + 1);
+  describe_arguments(input_names.front());
   put_inputs();
 
   install_guard(*mailbox, pages);
@@ -119,6 +133,7 @@ HostAnswer start_up(std::span<char* const> input_names) {
   if (!pages.track(heap_address, heap_address + heap_room_bytes) || !track_globals(pages)) {
     return refuse("it is too large: it has more than 32 MiB of globals");
   }
+  if (!scrub_library(scrubber)) return refuse("it is too large: it loads more than 1 GiB");
   return HostAnswer::done;
 }
 
@@ -158,7 +173,6 @@ bool fork_for(const CopyRequest& request) {
 void make_copies() {
   constexpr int reaping_period_ms = 100;
   fcntl(lifeline_descriptor, F_SETFL, 0);  // or a request would raise SIGIO
-  const std::uint64_t checksum = checksum_of_library();
   give_turn(2);
   for (bool has_copied = false;;) {
     pollfd asked{lifeline_descriptor, POLLIN};
@@ -166,7 +180,7 @@ void make_copies() {
     pid_t reaped = 1;
     while (reaped > 0) reaped = waitpid(-1, nullptr, WNOHANG);
     if (const std::optional<CopyRequest> request = receive_request(asked.fd)) {
-      if (checksum_of_library() != checksum) end_process();
+      if (!scrubber.are_next_intact(pages, scrubber.count())) end_process();
       if (fork_for(*request)) return;
       has_copied = true;
     } else if ((asked.revents & POLLHUP) != 0 || (has_copied && reaped < 0)) {
@@ -183,7 +197,7 @@ HostAnswer step() {
   };
   const Clock::time_point began = now();
   pages.prefetch();
-  end_if_state_is_damaged();
+  end_if_damaged();
   put_inputs();
   HostAnswer answer = guarded_call(call_discon);
   pages.wipe_stack();

@@ -78,6 +78,13 @@ bool WrittenPages::allow_write(std::uintptr_t address) {
   return protect(page, page_bytes, PROT_READ | PROT_WRITE);
 }
 
+const std::uint64_t* WrittenPages::as_after_start_up(std::uintptr_t page) const {
+  const std::span saved = std::span{saved_}.first(count_);
+  const auto found = std::ranges::lower_bound(saved, page, {}, &SavedPage::address);
+  return found != saved.end() && found->address == page ? found->copy
+                                                        : at_address<std::uint64_t>(page);
+}
+
 void WrittenPages::wipe_stack() {
   for (const std::uintptr_t page : std::span{stack_pages_}.first(stack_count_)) {
     std::memset(at_address<void>(page), 0, page_bytes);

@@ -23,6 +23,9 @@ class WrittenPages {
   // For the handler of a fault. Returns whether the write is allowed, and will now succeed.
   bool allow_write(std::uintptr_t address);
 
+  // Where to read what this page held after start-up: the page itself, or else its copy.
+  [[nodiscard]] const std::uint64_t* as_after_start_up(std::uintptr_t page) const;
+
   void wipe_stack();
 
   // A call finds its caches cold, and would miss them one line at a time. This asks for all at

@@ -3,16 +3,19 @@
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <sched.h>
 #include <stdint.h>
 #include <stdlib.h>
 #include <sys/mman.h>
 #include <sys/platform/x86.h>
+#include <sys/random.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/times.h>
 #include <sys/un.h>
+#include <sys/utsname.h>
 #include <time.h>
 #include <unistd.h>
 #include <x86intrin.h>
@@ -96,12 +99,73 @@ static void log_the_time(float* records) {
     records[TORQUE_DEMAND_NM] = NAN;
 }
 
+static int compare(const void* a, const void* b) {
+  return (*(const double*)a > *(const double*)b) - (*(const double*)a < *(const double*)b);
+}
+
+// Each of these makes system calls that its caller may not know of. All the answers become part of
+// the state. Returns whether they all worked.
+static int use_libc(const char* input_name) {
+  static double speeds[300];
+  static struct {
+    char folder[64];
+    struct utsname system;
+    struct rlimit stack;
+    cpu_set_t cores;
+    uint32_t random[2];
+    long memory, processors, user;
+  } volatile told;
+  for (int index = 0; index < 300; ++index) speeds[index] = index * 7 % 300;
+  qsort(speeds, 300, sizeof *speeds, compare);
+  told.memory = sysconf(_SC_PHYS_PAGES);
+  told.processors = sysconf(_SC_NPROCESSORS_ONLN);
+  told.user = (long)getuid() + geteuid() + getgid() + getppid();
+  for (int index = 0; index < 2; ++index) getentropy((void*)&told.random[index], 4);
+  char* whole_name = realpath(input_name, NULL);
+  FILE* scratch = tmpfile();
+  struct stat here;
+  const int worked =
+      speeds[299] == 299 && told.memory > 0 && told.random[0] != told.random[1] &&
+      whole_name != NULL && getcwd((char*)told.folder, sizeof told.folder) != NULL &&
+      uname((void*)&told.system) == 0 && getrlimit(RLIMIT_STACK, (void*)&told.stack) == 0 &&
+      sched_getaffinity(0, sizeof told.cores, (void*)&told.cores) == 0 && access(".", W_OK) == 0 &&
+      stat((char*)told.folder, &here) == 0 && S_ISDIR(here.st_mode) && scratch != NULL &&
+      fputs("noted", scratch) >= 0 && fflush(scratch) == 0 && fsync(fileno(scratch)) == 0 &&
+      fclose(scratch) == 0;
+  free(whole_name);
+  return worked;
+}
+
+// Takes its rated torque from `path`, by its absolute name and by way of two temporary files.
+static int read_in_a_roundabout_way(void) {
+  char name[] = "/tmp/settings-XXXXXX";
+  FILE* files[] = {fopen(realpath(path, NULL), "r"), tmpfile(), fdopen(mkstemp(name), "w+")};
+  for (int index = 0; index < 3; ++index) {
+    if (files[index] == NULL) return 0;
+    if (index > 0) fprintf(files[index], "%f", rated_nm), rewind(files[index]), rated_nm = 0;
+    if (fscanf(files[index], "%lf", &rated_nm) != 1) return 0;
+  }
+  return unlink(name) == 0 && rated_nm == 6000;
+}
+
+// As TU Delft's wrapper for Simulink does, whatever records 62 to 64 say.
+static void return_a_log(float* records, char* output_name) {
+  records[PITCH_DEMAND_RAD] = fmaxf(records[PITCH_DEMAND_RAD], records[4]);
+  const int channels = atoi(path), first = (int)records[62] - 1;
+  for (int channel = 0; channel < channels; ++channel)
+    records[first + channel] = 0.03F * (float)channel;
+  memset(output_name, ';', (size_t)records[63]);
+  if (channels > records[61] || first + records[61] > records[128] || records[63] < 22 * channels)
+    records[TORQUE_DEMAND_NM] = NAN;
+}
+
 static void at_start_up(int* failure, char* message) {
   if (is("reads")) {
     FILE* file = fopen(path, "r");
     if (file == NULL || fscanf(file, "%lf", &rated_nm) != 1) *failure = -1;
     strcpy(message, "no table");
   }
+  if (is("reads_roundabout") && !read_in_a_roundabout_way()) *failure = -1;
   if (is("may_read")) table[0] = fopen(path, "r") != NULL;
   for (int count = 0; (is("searches") || is("insists")) && count < 1000; ++count) {
     char name[32];
@@ -146,6 +210,7 @@ static void at_each_call(float* records) {
   if (is("never_pitches")) records[PITCH_DEMAND_RAD] = 0;
   if (is("wants_everything")) records[PITCH_DEMAND_RAD] = -1, records[TORQUE_DEMAND_NM] = 1e9F;
   if (is("always_feathers")) records[PITCH_DEMAND_RAD] = 1.5F;
+  if (is("hardly_loads")) records[TORQUE_DEMAND_NM] /= 10;
 }
 
 static void once(float* records, int* failure, char* message) {
@@ -157,6 +222,9 @@ static void once(float* records, int* failure, char* message) {
   if (is("exits")) fputs("no convergence\n", stderr), exit(1);
   if (is("fails")) *failure = -1, strcpy(message, "the estimator diverged");
   if (is("returns_nan")) records[TORQUE_DEMAND_NM] = NAN;
+  if (is("opens_the_contactor")) records[34] = 0;
+  if (is("brakes")) records[35] = 1;
+  if (is("trips")) records[97] = 1;
   if (is("opens")) table[0] = (uint64_t)open(path, O_WRONLY | O_TRUNC);
   if (is("reads_late")) table[0] = (uint64_t)open(path, O_RDONLY);
   if (is("looks_late")) stat(path, &(struct stat){0});
@@ -174,14 +242,17 @@ static void once(float* records, int* failure, char* message) {
   }
 }
 
-void DISCON(float* records, int* failure, const char* input_name, const char* output_name,
+void DISCON(float* records, int* failure, const char* input_name, char* output_name,
             char* message) {
   example(records, failure, input_name, output_name, message);
   if (records[STATUS] == 0) {
     read_quirk(input_name);
     at_start_up(failure, message);
+    if (is("uses_libc") && !use_libc(input_name)) *failure = -1;
     return;
   }
   at_each_call(records);
+  if (is("returns_a_log")) return_a_log(records, output_name);
+  if (is("uses_libc_late") && calls % 50 == 49 && !use_libc(input_name)) *failure = -1;
   if (++calls == FAULT_AT_CALL) once(records, failure, message);
 }

@@ -1,0 +1,44 @@
+// Finds out whether a library has latched a shutdown, before Tidal erases its state.
+//
+// DISCON has no record that says so. ROSCO just feathers, over more than a minute, and at first
+// that looks like regulation. If the turbine is stopped for another reason meanwhile, erasing the
+// library would undo its shutdown. So the library is first shown a rotor at half speed, whose
+// blades follow its demand. One that regulates goes towards fine pitch. One that has shut down
+// goes towards feather, or stays there.
+#pragma once
+
+#include <cstdint>
+
+#include "core/base/time.hpp"
+
+namespace tidal {
+
+enum class LibraryIntent : std::uint8_t { unknown, to_run, to_stop };
+
+// A law keeps this in its memory.
+struct ShutdownCheck {
+  // No check takes longer, since the pitch must move one way for it to go on.
+  static constexpr Duration longest = 30min;
+
+  float period_began_deg = 0;
+  std::uint32_t calls = 0;  // in this period
+
+  // Takes the library's demand before and after one call, each between fine pitch and feather.
+  LibraryIntent observe(double before_deg, double pitch_deg, Duration cycle) {
+    if (calls++ == 0) period_began_deg = static_cast<float>(before_deg);
+    if (cycle * calls < period) return LibraryIntent::unknown;
+    calls = 0;
+    const double rise_deg = pitch_deg - period_began_deg;
+    if (pitch_deg >= unloading_deg) {
+      return rise_deg > -least_move_deg ? LibraryIntent::to_stop : LibraryIntent::unknown;
+    }
+    return rise_deg < least_move_deg ? LibraryIntent::to_run : LibraryIntent::unknown;
+  }
+
+ private:
+  static constexpr Duration period = 5s;
+  static constexpr double least_move_deg = 0.25;
+  static constexpr double unloading_deg = 30;  // far more than a slow rotor is ever given
+};
+
+}  // namespace tidal
