@@ -91,8 +91,9 @@ TEST_F(Library, IsRefusedIfItWouldRunWithoutAFileThatExists) {
 
 TEST_F(Library, IsRefusedIfItWouldRunWithoutAFolderThatExists) {
   std::ignore = folder.write("tables/derating.txt", "6000");
-  for (const std::string quirk : {"looks tables", "may_read tables", "may_read .", "may_read ./",
-                                  "may_read /tmp", "may_read /tidal-law/", "looks /tidal-law/tables"}) {
+  for (const std::string quirk :
+       {"looks tables", "may_read tables", "may_read .", "may_read ./", "may_read /tmp",
+        "may_read /tidal-law/", "looks /tidal-law/tables"}) {
     EXPECT_THAT(refusal_of(quirky_library, folder.with_quirk(quirk)), HasSubstr("sees no folder"))
         << quirk;
   }

@@ -46,8 +46,8 @@ struct Turbine {
         input.handover = std::exchange(handover, std::nullopt);
         input.export_cap_w = export_cap_w;
         input.sensors.power_w = static_cast<std::int32_t>(gain * input.sensors.power_w);
-        LawStep step = law.step(input);
-        if (restarts_at_once && step.fault == LawFault::shut_down) step = law.step(input);
+        const LawStep step = law.step(input);
+        if (restarts_at_once && step.fault == LawFault::shut_down) return loop.actuation;
         EXPECT_EQ(step.fault, LawFault::none) << step.cause;
         return step.actuation;
       });
@@ -59,7 +59,7 @@ struct Turbine {
   std::optional<Actuation> handover;
   std::optional<std::int32_t> export_cap_w;
   bool restarts_at_once = false;  // after a shutdown by its library
-  double gain = 1;  // of its power over what the law assumes
+  double gain = 1;                // of its power over what the law assumes
   double top_power_w = 0;
 };
 
@@ -209,13 +209,13 @@ TEST(LibraryLaw, PitchesEachBladeAlikeForALibraryThatKnowsOnlyCollectivePitch) {
 
 // The gain is that of examples/discon/settings.txt, and the rest is from RM1's data sheet.
 TEST(LibraryLaw, GivesALibraryTheRatingsAndTheLastCommandInOpenFastsRecords) {
-  FakeDiscon library{[] { return DisconDemand{7, 8'000}; }};
+  FakeDiscon library{[] { return DisconDemand{5.5, 8'000}; }};
   LibraryLaw law{library, 10ms};
   run(law, 0, 1'000);
   const std::map<std::uint32_t, double> expected{
-      {7, 1.5708},  {8, -0.17453}, {9, 0.17453},   {11, 0.12217}, {13, 500e3},
-      {14, 552.7e3}, {16, 1.297},  {17, 21.2},     {18, 63.812},  {19, 63.812},
-      {22, 8'300},  {34, 0},       {33, 0.087266}, {95, 1'025},   {109, 460.9e3}};
+      {7, 1.5708},   {8, -0.17453}, {9, 0.17453},   {11, 0.095993}, {13, 500e3},
+      {14, 552.7e3}, {16, 1.297},   {17, 21.2},     {18, 63.812},   {19, 63.812},
+      {22, 8'300},   {34, 0},       {33, 0.087266}, {95, 1'025},    {109, 460.9e3}};
   for (const auto& [number, value] : expected)
     EXPECT_NEAR(library.records.at(number), value, std::abs(value) / 1'000) << number;
 }

@@ -49,7 +49,7 @@ struct River {
     EXPECT_FALSE(loop.latch().is_set());
   }
 
-  // Sets both counts of the calls, to spare the test the hours before.
+  // Sets the law's count of the calls and the library's, to spare the test the hours before.
   void skip_to(int calls) {
     const auto memory = law.memory();
     const auto bytes = as_bytes(std::span{&library.calls, 1});
@@ -93,7 +93,7 @@ TEST(ALongRun, ParksTheTurbineOnceBeforeALibraryWouldSeeOneTimeTwice) {
   river.run_for(50min);
   EXPECT_EQ(river.beginnings, 2);
   EXPECT_FALSE(river.library.has_seen_time_stand);
-  EXPECT_GT(river.loop.rotor().power_w(), 400'000);
+  EXPECT_GT(river.loop.rotor().power_w(), 100'000);  // by now the flood is waning
 }
 
 }  // namespace

@@ -64,7 +64,8 @@ inline LawInput reading(int step) {
 // For a library that is a plain function. As most do, it puts blade 1's pitch in record 45.
 inline void answer(std::span<DisconRecord> outputs, const DisconDemand& demand) {
   const auto pitch_of = [&](std::size_t blade) {
-    return static_cast<float>((demand.pitch_deg + demand.blade_offsets_deg.at(blade)) * rad_per_deg);
+    return static_cast<float>((demand.pitch_deg + demand.blade_offsets_deg.at(blade)) *
+                              rad_per_deg);
   };
   for (auto& [number, value] : outputs) {
     value = number == discon_output::contactor ? 1 : 0;

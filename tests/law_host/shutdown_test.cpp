@@ -15,7 +15,8 @@ class LatchingDiscon final : public Discon {
   [[nodiscard]] Hash identity() const override { return {}; }
   DisconOutcome call(std::span<const DisconRecord> inputs,
                      std::span<DisconRecord> outputs) override {
-    const double measured_deg = std::ranges::find(inputs, 4U, &DisconRecord::number)->value / rad_per_deg;
+    const double measured_deg =
+        std::ranges::find(inputs, 4U, &DisconRecord::number)->value / rad_per_deg;
     const double from_deg = steps_from_reading ? measured_deg : demand_.pitch_deg;
     demand_ = is_latched ? DisconDemand{std::min(from_deg + rate_deg_s / 100, end_deg),
                                         std::max(demand_.torque_nm - 4, 0.0)}
@@ -132,6 +133,7 @@ TEST(ALibrarysShutdown, IsNotSeenInALibraryThatOnlyRegulates) {
   HostedLibrary library{gather_files(example_library, example_settings, host_options),
                         host_options};
   Turbine turbine{library};
+  turbine.run_for(30s);
   for (const auto& [name, interrupt] : interruptions) {
     interrupt(turbine);
     turbine.run_for(1min);

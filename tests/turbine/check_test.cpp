@@ -289,24 +289,25 @@ TEST_F(FilesDriver, LeavesNoPartOfAFailedDemandInItsSocket) {
   }
 }
 
-TEST_F(FilesDriver, ThatCannotWriteSafeValuesServesOnlyAMapThatGivesNone) {
-  const std::string plain = map("libof_the_last_release.so");
-  const std::vector outputs{9.25, 8300.0, 0.0};
-  EXPECT_THAT(in_process(parsed(plain + "[[output]]\nname = 'pitch_demand'\nsafe = 90"))
-                  ->write(outputs, WriteDeadline::max()),
-              testing::Optional(HasSubstr("lacks tidal_driver_write_safe_values")));
+// `tidal-turbine check` and the check before an upgrade load the driver, and `tidal init` does not.
+TEST_F(FilesDriver, ThatCannotWriteSafeValuesIsRefusedEverywhere) {
+  const std::string text = map("libof_the_last_release.so");
+  const auto lack = HasSubstr("lacks tidal_driver_write_safe_values");
+  EXPECT_THAT(in_process(parsed(text))->write(std::vector{9.25, 8300.0, 0.0}, WriteDeadline::max()),
+              testing::Optional(lack));
   EXPECT_FALSE(exists(folder / "heartbeat"));
-  const auto driver = in_process(parsed(plain));
-  EXPECT_EQ(driver->write(outputs, WriteDeadline::max()), std::nullopt);
-  EXPECT_EQ(driver->enter_safe_state(), std::nullopt);
-  EXPECT_EQ(get("heartbeat"), "0\n");
-}
+  EXPECT_THAT([&] { make_driver(parsed(text)); }, testing::ThrowsMessage<InputError>(lack));
 
-TEST_F(FilesDriver, DISABLED_FeathersInTheSafeStateThoughItCannotWriteSafeValues) {
-  const auto driver = in_process(parsed(map("libof_the_last_release.so")));
-  driver->write(std::vector{9.25, 8300.0, 0.0}, WriteDeadline::max());
-  driver->enter_safe_state();
-  EXPECT_EQ(get("pitch_demand"), "90\n");
+  create_directory(folder / "maps");
+  const auto read_for_init = [&] {
+    read_fitting_map(folder.path(), 0, reference_model, catalog_of(parsed(text).declared.signals));
+  };
+  put("maps/0.toml", text);
+  EXPECT_THAT(read_for_init, testing::ThrowsMessage<InputError>(lack));
+  for (const char* library : {"libfiles.so", "only_on_the_plant.so"}) {
+    put("maps/0.toml", map(library));
+    EXPECT_NO_THROW(read_for_init());
+  }
 }
 
 TEST_F(FilesDriver, WorksTheSameInAProcessOfItsOwn) {
@@ -405,14 +406,17 @@ TEST_F(FilesDriver, FindsWhatLayBesideItThoughNoTemporaryFileCanBeMade) {
   EXPECT_TRUE(exists(loaded.parent_path() / "libvendor.so.1"));
 }
 
-TEST_F(FilesDriver, DISABLED_FindsWhatLayBesideItThoughItWasPinnedWithNoTemporaryFile) {
+TEST_F(FilesDriver, FindsWhatLayBesideItThoughItsServiceBeganWithNoRoomForTemporaryFiles) {
+  create_directory(folder / "run");
   create_directory(folder / "maps");
   put("maps/0.toml", map());
   put("maps/libvendor.so.1", "code");
   const std::string usual = std::filesystem::temp_directory_path();
   ::setenv("TMPDIR", "/proc", 1);
+  ::setenv("RUNTIME_DIRECTORY", (folder / "run").c_str(), 1);
   const PinnedMaps pinned = pin_maps(folder.path(), std::array<TurbineId, 1>{}, reference_model,
                                      catalog_of(parsed(map()).declared.signals));
+  ::unsetenv("RUNTIME_DIRECTORY");
   ::setenv("TMPDIR", usual.c_str(), 1);
   const std::filesystem::path copy = pinned.files.at(folder / "maps/libvendor.so.1");
   EXPECT_TRUE(exists(copy.parent_path() / "../maps/0.toml"));

@@ -239,6 +239,43 @@ TEST(DriverThread, FollowsAPlcThroughSlowRepliesDropsAndExceptions) {
   EXPECT_EQ(plc.ask("get holding 100 4"), "9000 4 0 0");
 }
 
+TEST(BackOff, SparesOnlyACallThatIsSlowToFailAndHasStoppedItsTurbine) {
+  const BackOff::Instant start{1h};
+  BackOff call{200ms};
+  EXPECT_EQ(call.on_failure(start, start + 100ms), std::nullopt);
+  EXPECT_EQ(call.on_failure(start + 100ms, start + 200ms), start + 1'400ms);
+  EXPECT_EQ(call.on_failure(start + 2s, start + 2'001ms), std::nullopt);
+  EXPECT_EQ(call.on_failure(start + 3s, start + 9s), start + 11s);
+  call.reset();
+  EXPECT_EQ(call.on_failure(start + 10s, start + 10'100ms), std::nullopt);
+}
+
+// Without pauses there would be 37 requests in three seconds. A stall only makes them fewer.
+TEST(DriverThread, SeldomAsksSilentUnitsBehindOneGatewayAndGivesThemTheSafeStateOnceTheyAreBack) {
+  Plc gateway;
+  std::vector<std::unique_ptr<DriverThread>> units;
+  for (const char* unit : {"1", "2", "3"}) {
+    const TurbineMap map = parsed(
+        replaced(gateway.map(), "timeout_ms", fmt::format("unit_id = {}\ntimeout_ms", unit)));
+    units.push_back(
+        std::make_unique<DriverThread>(make_driver(map), map.declared.signals, map.timing));
+    ASSERT_TRUE(eventually([&] { return units.back()->values().channels[0].value.has_value(); }));
+  }
+  gateway.ask("silent 1 2 3");
+  for (const auto& unit : units) unit->let_go();
+  std::this_thread::sleep_for(2s);
+  const auto began = steady_clock::now();
+  gateway.ask("requests");
+  std::this_thread::sleep_for(3s);
+  const std::string requests = gateway.ask("requests");
+  EXPECT_LE(std::ranges::count(requests, ' '), (steady_clock::now() - began) / 500ms) << requests;
+
+  gateway.ask("set holding 100 0 0 0 5");
+  gateway.ask("silent");
+  for (const auto& unit : units) EXPECT_TRUE(eventually([&] { return unit->problem().empty(); }));
+  EXPECT_EQ(gateway.ask("get holding 100 4"), "9000 0 0 0");
+}
+
 TEST(DriverThread, PublishesEachRequestsValuesBeforeThePollEnds) {
   ScriptedDevice device;
   device.needs_two_requests = true;
@@ -325,6 +362,26 @@ TEST_F(ATurbineBehindAPlc, GivesAReceiptOnlyOnceItHasTakenAWriteEvenIfItIsLeftAl
     plc.ask("set holding 103 0");
     EXPECT_TRUE(eventually([&] { return turbine->has_receipt(); }));
   }
+}
+
+// It has taken no demand yet, so there is no block to fall back on.
+TEST_F(ATurbineBehindAPlc, IsParkedByDemandsAndGivesAReceiptThoughItRefusesEverySafeState) {
+  plc.ask("blocks");
+  plc.ask("write_only");
+  plc.ask("set holding 1 30000");
+  signals.inputs[standard_input::rotor_speed].stale_after = 1s;
+  start_turbine();
+  const auto alarm_after_a_wake = [&] {
+    heartbeat_after_a_wake({});
+    return reports.newest().alarm;
+  };
+  EXPECT_TRUE(eventually([&] { return alarm_after_a_wake() && thread->values().write_failed; }));
+  for (int wake = 0; wake < 200; ++wake) alarm_after_a_wake();
+  plc.ask("set holding 1 0");
+  EXPECT_TRUE(eventually([&] { return !alarm_after_a_wake(); }));
+  turbine->ask_for_receipt();
+  EXPECT_TRUE(eventually([&] { return alarm_after_a_wake(), turbine->has_receipt(); }));
+  EXPECT_EQ(plc.ask("get holding 100 3"), "9000 0 1");
 }
 
 TEST_F(ATurbineBehindAPlc, GivesNoReceiptWhileItsProgramIsFrozen) {

@@ -167,6 +167,14 @@ TEST(ModbusConnection, SaysThatADeviceIsDown) {
       fmt::format("cannot connect to 127.0.0.1 port {} (Connection refused)", plc.address().port));
 }
 
+TEST(ModbusConnection, TakesAMissingInterfaceForADeviceThatIsDown) {
+  const std::string host = "fe80::5%absent0";
+  EXPECT_NO_THROW(parsed(replaced(example_map(), "127.0.0.1", host)));
+  EXPECT_FALSE(is_ip_address("fe80::5%") || is_ip_address("plc%eth0") || is_ip_address("f::x%lo"));
+  ModbusConnection connection{{host}};
+  EXPECT_THAT(failure_of_read(connection).text, HasSubstr("no such interface"));
+}
+
 TEST(ModbusConnection, RefusesADescriptorThatWouldOverflowLibmodbus) {
   const Plc plc;
   rlimit limit{};
@@ -327,6 +335,35 @@ TEST(ModbusDriver, FeathersInTheSafeStateButLeavesTorqueAndBrakeToThePlc) {
   EXPECT_EQ(plc.ask("get holding 100 4"), "9000 8300 0 1");
   EXPECT_EQ(driver->enter_safe_state(), std::nullopt);
   EXPECT_EQ(plc.ask("get holding 100 4"), "9000 8300 0 0");
+}
+
+TEST(ModbusDriver, GivesTheSafeStateInWholeBlocksToADeviceThatTakesNoLess) {
+  for (const bool can_be_read : {true, false}) {
+    Plc plc;
+    plc.ask("blocks");
+    const auto driver = open_driver(parsed(plc.map()));
+    if (can_be_read) {
+      plc.ask("set holding 100 925 8300 0 7");
+    } else {
+      plc.ask("write_only");
+      EXPECT_THAT(driver->enter_safe_state(), Optional(HasSubstr("exception 2")));
+      driver->write(std::vector{9.25, 8300.0, 0.0}, WriteDeadline::max());
+    }
+    EXPECT_EQ(driver->enter_safe_state(), std::nullopt);
+    EXPECT_EQ(plc.ask("get holding 100 4"), "9000 8300 0 0");
+  }
+}
+
+TEST(ModbusDriver, AsksAUnitThatItsGatewayCannotReachOnlyOnceInEachCall) {
+  Plc plc;
+  const auto driver = open_driver(parsed(plc.map()));
+  driver->between_requests([] {});
+  plc.ask("silent 255");
+  driver->read();
+  plc.ask("requests");
+  driver->read();
+  driver->enter_safe_state();
+  EXPECT_EQ(plc.ask("requests"), "ff0300000009 ff1000670001020000");
 }
 
 }  // namespace

@@ -7,6 +7,10 @@ It prints its port, and then answers each line of its input with one line:
     get TABLE ADDRESS COUNT
     count [ADDRESS]               adds 1 to that holding register, or to none, at each request
     delay MS                      before every reply
+    blocks                        from now on, refuses to write a single register
+    write_only                    from now on, refuses to read the registers from 100 on
+    silent UNIT...                as a gateway that serves one request at a time, waits 80 ms for
+                                  each request to these units, and then answers with exception 11
     accept MS                     before a connection is served
     next MISBEHAVIOUR...          for the next requests, one each: an exception's code, or see
                                   Plc.misbehave
@@ -46,6 +50,8 @@ class Plc:
         self.delay_s = 0
         self.accept_s = 0
         self.counters = []
+        self.habits: set[str] = set()
+        self.silent_units: list[int] = []
         self.misbehaviours = []
         self.requests = []
         self.connections = 0
@@ -60,7 +66,9 @@ class Plc:
         are_bits = function in (1, 2, 15)
         size = (count + 7) // 8 if are_bits else 2 * count
         require(len(pdu) == 5 if function < 15 else len(pdu) == 6 + size == 6 + pdu[5], "length")
-        if any(place not in table for place in places):
+        is_refused = "blocks" in self.habits and function == 16 and count == 1
+        is_refused |= "write_only" in self.habits and function == 3 and address >= 100
+        if is_refused or any(place not in table for place in places):
             return bytes([function | 0x80, 2])
         if function >= 15:
             bits = (int.from_bytes(pdu[6:], "little") >> i & 1 for i in range(count))
@@ -116,6 +124,9 @@ class Plc:
             for address in self.counters:
                 self.tables["holding"][address] = (self.tables["holding"][address] + 1) & 0xFFFF
             how = self.misbehaviours.pop(0) if self.misbehaviours else "well"
+            if unit in self.silent_units:
+                time.sleep(0.08)
+                how = "11"
             reply = bytes([pdu[0] | 0x80, int(how)]) if how.isdigit() else self.execute(pdu)
         time.sleep(self.delay_s)
         return self.misbehave(how, client, transaction, unit, reply)
@@ -146,6 +157,10 @@ class Plc:
                 del table[address]
         elif command == "count":
             self.counters = [*map(int, words)]
+        elif command in ("blocks", "write_only"):
+            self.habits.add(command)
+        elif command == "silent":
+            self.silent_units = [*map(int, words)]
         elif command == "delay":
             self.delay_s = int(words[0]) / 1000
         elif command == "accept":

@@ -59,7 +59,8 @@ DisconAnswer ask(Discon& library, const DisconMoment& now) {
   if (!std::isfinite(torque.value)) return not_finite("its torque (record 47) is NaN or infinite");
 
   answer.is_contactor_open = is_zero(contactor);
-  if (!is_zero(brake)) answer.stop = "it shut the turbine down, by asking for the brake (record 36)";
+  if (!is_zero(brake))
+    answer.stop = "it shut the turbine down, by asking for the brake (record 36)";
   if (!is_zero(safety_system))
     answer.stop = "it shut the turbine down, by triggering a safety system (record 98)";
   return answer;

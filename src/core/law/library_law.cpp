@@ -172,7 +172,8 @@ LawStep LibraryLaw::step(const LawInput& given) {
   if (assessment.usable && are_blades_measured(input.signals)) {
     const double step_s = in_s(std::clamp<Duration>(input.elapsed, 0ns, 100ms));
     if (state.initialized == 0 || input.stop_latched) take_over(state, input);
-    // A safe stop only pauses the library until the rotor is at rest, since it may be ridden through.
+    // A safe stop only pauses the library until the rotor is at rest, since it may be ridden
+    // through.
     const bool generating = command.mode == Mode::generating && !input.stop_latched;
     if (command.mode != Mode::generating && run.calls > 0) run.is_ending = 1;
     const DisconAnswer answer =

@@ -250,7 +250,8 @@ greg_t look_for_later(std::string_view path) {
   return -ENOENT;
 }
 
-// These are what printing, logging and aborting need. No answer depends on the machine or the process.
+// These are what printing, logging and aborting need. No answer depends on the machine or the
+// process.
 std::optional<greg_t> answer_at_any_time(int call, const Arguments& arguments) {
   switch (call) {
     case SYS_write: {

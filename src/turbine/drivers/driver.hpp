@@ -68,6 +68,9 @@ class Driver {
   // Tells the device to stop the turbine by itself.
   virtual DeviceProblem enter_safe_state() = 0;
 
+  // When a device that does not answer may be tried again: see BackOff.
+  virtual WriteDeadline take_turn_from(WriteDeadline earliest) { return earliest; }
+
   // These three serve the commissioning check, and a driver may lack them. The first gives what the
   // outputs hold now, and then what the heartbeat holds. The second refers to the last read.
   virtual std::vector<ChannelRead> read_back() { return {}; }

@@ -70,7 +70,7 @@ void DriverThread::run() {
     }
     if (const Instant now = steady_clock::now(); now >= next_read) {
       next_read = std::max(next_read + timing_.poll, now);
-      read_channels();
+      if (do_demands_come_ || !reading_.is_waiting(now)) read_channels();
     }
     wait_until(next_read);
   }
@@ -89,13 +89,16 @@ void DriverThread::write_what_is_due() {
   const Instant deadline = demand.posted + timing_.demand_lifetime;
   const bool is_taken = demand.number == demand_taken_;
   const Instant began = steady_clock::now();
-  if (began > deadline) {
+  do_demands_come_ = began <= deadline;
+  if (!do_demands_come_) {
     schedule_.on_demands_ceased();
-    if ((is_safe_ && is_taken) || !may_enter_safe_state()) return;
+    if ((is_safe_ && is_taken) || !may_enter_safe_state() || making_safe_.is_waiting(began)) return;
     write_problem_ = driver_->enter_safe_state();
     is_safe_ = !write_problem_;
+    back_off(making_safe_, began, !is_safe_);
   } else {
     if (is_taken) return;
+    making_safe_.reset();
     std::vector<double> outputs;
     for (const OutputSignal& signal : signals_.outputs) {
       const double value = signal.from_counts(demand.outputs[outputs.size()]);
@@ -116,10 +119,12 @@ void DriverThread::read_channels() {
   given_.reset();
   slowest_reply_ = 0ns;
   begin_request();
+  const Instant began = asked_at_;
   const std::vector<ChannelRead> reads = driver_->read();
   const ChannelRead& counter = reads.at(signals_.channels());
   if (!counter.value) take_scan_count(std::nullopt);
   take_new_values(reads);
+  back_off(reading_, began, given_.none());
   const bool had_problem = std::exchange(read_problem_, std::nullopt).has_value();
   for (std::size_t index = 0; index < signals_.channels() && !read_problem_; ++index) {
     const ChannelRead& read = reads[index];
@@ -140,6 +145,16 @@ void DriverThread::read_channels() {
     is_safe_ = false;
   }
   publish();
+}
+
+// A device that answers again gets its safe state, and is read, without waiting for either turn.
+void DriverThread::back_off(BackOff& call, Instant began, bool has_failed) {
+  if (!has_failed) {
+    if (call.is_failing()) (&call == &reading_ ? making_safe_ : reading_).wait_until({});
+    return call.reset();
+  }
+  const std::optional<Instant> earliest = call.on_failure(began, steady_clock::now());
+  if (earliest && !do_demands_come_) call.wait_until(driver_->take_turn_from(*earliest));
 }
 
 // A poll of many requests would starve the device's watchdog, and keep a stop waiting. No value

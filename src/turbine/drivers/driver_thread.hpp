@@ -16,6 +16,7 @@
 #include <thread>
 
 #include "core/sensors/sensor_monitor.hpp"
+#include "turbine/drivers/back_off.hpp"
 #include "turbine/drivers/driver.hpp"
 #include "turbine/drivers/request_schedule.hpp"
 #include "turbine/drivers/scan_watch.hpp"
@@ -75,6 +76,7 @@ class DriverThread {
   void write_what_is_due();
   [[nodiscard]] bool may_enter_safe_state() const;
   void read_channels();
+  void back_off(BackOff& call, Instant began, bool has_failed);
   void between_requests();
   void begin_request();
   void take_scan_count(std::optional<double> count);
@@ -99,6 +101,9 @@ class DriverThread {
   std::bitset<max_input_signals + max_turbine_faults + 1> given_;  // in this poll
   Duration slowest_reply_{};                                       // in this poll
   RequestSchedule schedule_{timing_.demand_lifetime};
+  BackOff reading_{signals_.stale_after(standard_input::rotor_speed) + least_patience};
+  BackOff making_safe_ = reading_;
+  bool do_demands_come_ = false;
   bool has_written_ = false;
   std::uint64_t demand_taken_ = 0;  // or the safe state in its place
   std::uint64_t taken_at_last_count_ = 0;

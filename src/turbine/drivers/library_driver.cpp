@@ -5,6 +5,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
 
 #include "core/base/errors.hpp"
 #include "turbine/drivers/tidal_driver.h"
@@ -14,6 +17,10 @@ namespace {
 
 DeviceProblem problem_in(const char* message) {
   return message != nullptr ? DeviceProblem{message} : std::nullopt;
+}
+
+InputError lack_of(std::string_view name) {
+  return InputError{fmt::format("lacks {}: define all that tidal_driver.h declares", name)};
 }
 
 ChannelRead channel_from(const TidalValue& given) {
@@ -72,7 +79,6 @@ class LibraryDriver final : public Driver {
   DeviceProblem enter_safe_state() override {
     if (DeviceProblem problem = open()) return problem;
     DeviceProblem stopping = call(safe_state_);
-    if (write_safe_values_ == nullptr) return stopping;
     const DeviceProblem writing = call(write_safe_values_, safe_.data());
     return stopping ? stopping : writing;
   }
@@ -94,8 +100,7 @@ class LibraryDriver final : public Driver {
     if (code == nullptr) throw InputError{fmt::format("cannot be loaded: {}", ::dlerror())};
     const auto find = [&]<typename T>(T*& symbol, const char* name) {
       symbol = reinterpret_cast<T*>(::dlsym(code, name));
-      if (symbol != nullptr) return;
-      throw InputError{fmt::format("lacks {}: define all that tidal_driver.h declares", name)};
+      if (symbol == nullptr) throw lack_of(name);
     };
     const int* version = nullptr;
     find(version, "tidal_driver_version");
@@ -107,10 +112,7 @@ class LibraryDriver final : public Driver {
     find(read_, "tidal_driver_read");
     find(write_, "tidal_driver_write");
     find(safe_state_, "tidal_driver_safe_state");
-    if (library_.must_write_safe_values ||
-        ::dlsym(code, "tidal_driver_write_safe_values") != nullptr) {
-      find(write_safe_values_, "tidal_driver_write_safe_values");
-    }
+    find(write_safe_values_, "tidal_driver_write_safe_values");
     find(close_, "tidal_driver_close");
   }
 
@@ -136,6 +138,20 @@ class LibraryDriver final : public Driver {
 
 std::unique_ptr<Driver> load_driver(const DriverLibrary& library, const SignalSet& signals) {
   return std::make_unique<LibraryDriver>(library, signals);
+}
+
+// A shared library holds the name of each function that it exports.
+void refuse_outdated_driver(const DriverLibrary& library) {
+  std::error_code absent;
+  std::ostringstream code;
+  if (std::filesystem::is_regular_file(library.path, absent))
+    code << std::ifstream{library.path}.rdbuf();
+  const std::string text = code.str();
+  const auto names = [&](std::string_view name) {
+    return text.find(name) != std::string_view::npos;
+  };
+  constexpr std::string_view required = "tidal_driver_write_safe_values";
+  if (names("tidal_driver_safe_state") && !names(required)) throw lack_of(required);
 }
 
 }  // namespace tidal

@@ -12,10 +12,13 @@ namespace tidal {
 struct DriverLibrary {
   std::string path;  // absolute, so that no search path decides which code runs
   std::string settings;
-  bool must_write_safe_values = false;  // because the map gives some
 };
 
 // Throws InputError if the file is not a driver. The device is not opened yet.
 std::unique_ptr<Driver> load_driver(const DriverLibrary& library, const SignalSet& signals);
+
+// Throws InputError if the file is a driver from before tidal_driver_write_safe_values was
+// required. It loads nothing, so it also serves a machine that lacks what the driver needs.
+void refuse_outdated_driver(const DriverLibrary& library);
 
 }  // namespace tidal

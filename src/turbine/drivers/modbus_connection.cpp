@@ -21,6 +21,15 @@ static_assert(ModbusConnection::longest_read == MODBUS_MAX_READ_REGISTERS &&
               ModbusConnection::longest_write == MODBUS_MAX_WRITE_REGISTERS &&
               ModbusConnection::illegal_address == MODBUS_EXCEPTION_ILLEGAL_DATA_ADDRESS);
 
+bool ModbusFailure::is_silence() const {
+  return exception == 0 || exception == MODBUS_EXCEPTION_GATEWAY_PATH ||
+         exception == MODBUS_EXCEPTION_GATEWAY_TARGET;
+}
+
+bool ModbusFailure::is_lasting_refusal() const {
+  return exception != 0 && exception <= MODBUS_EXCEPTION_SLAVE_OR_SERVER_FAILURE;
+}
+
 namespace {
 
 using std::chrono::steady_clock;
@@ -96,9 +105,12 @@ Pdu framed(std::uint16_t transaction, int unit_id, std::span<const std::uint8_t>
 
 bool is_ip_address(const std::string& host) {
   // getaddrinfo also takes "10.1", and reads the 010 of "10.0.0.010" as eight.
-  in_addr dotted{};
-  return host.find(':') == std::string::npos ? ::inet_pton(AF_INET, host.c_str(), &dotted) == 1
-                                             : parse_address(host, 0) != nullptr;
+  std::array<std::uint8_t, sizeof(in6_addr)> bytes{};
+  if (host.find(':') == std::string::npos)
+    return ::inet_pton(AF_INET, host.c_str(), bytes.data()) == 1;
+  // The interface of a link-local address may come and go, so only its connection depends on that.
+  return !host.ends_with('%') &&
+         ::inet_pton(AF_INET6, host.substr(0, host.find('%')).c_str(), bytes.data()) == 1;
 }
 
 bool is_same_ip_address(const std::string& a, const std::string& b) {
@@ -248,7 +260,11 @@ bool ModbusConnection::is_worth_keeping() const {
 
 std::optional<ModbusFailure> ModbusConnection::connect(Duration timeout) {
   const AddressInfo address = parse_address(server_.host, server_.port);
-  ensure(address != nullptr, "a device's host is not an IP address");
+  if (address == nullptr) {
+    return ModbusFailure{fmt::format(
+        "cannot connect to {} port {} (no such interface, or the address is not link-local)",
+        server_.host, server_.port)};
+  }
   const int socket = ::socket(address->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   const int error = socket < 0 ? errno : connect_within(socket, *address, timeout);
   ::modbus_set_socket(context_->modbus.get(), socket);

@@ -30,6 +30,9 @@ bool is_same_ip_address(const std::string& a, const std::string& b);  // however
 struct ModbusFailure {
   std::string text;
   int exception = 0;  // the device's code, or 0 if it gave no valid answer
+
+  [[nodiscard]] bool is_silence() const;          // also if a gateway answers in the device's place
+  [[nodiscard]] bool is_lasting_refusal() const;  // so the same request is no use again
 };
 
 class ModbusConnection {

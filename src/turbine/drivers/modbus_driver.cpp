@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
+#include <mutex>
 #include <utility>
 
 namespace tidal {
@@ -53,6 +55,7 @@ ModbusDriver::ModbusDriver(ModbusDevice device, const SignalSet& signals)
   std::stable_partition(write_blocks_.begin(), write_blocks_.end(), [&](const ModbusBlock& block) {
     return std::count(block.points.begin(), block.points.end(), outputs_.size()) == 0;
   });
+  last_taken_.resize(write_blocks_.size());
 }
 
 std::vector<ChannelRead> ModbusDriver::read() {
@@ -72,7 +75,7 @@ std::vector<ChannelRead> ModbusDriver::read_back() {
 
 DeviceProblem ModbusDriver::write(std::span<const double> outputs, WriteDeadline deadline) {
   heartbeat_ = heartbeat_ % highest_heartbeat + 1;
-  for (const ModbusBlock& block : write_blocks_) {
+  for (std::size_t at = 0; const ModbusBlock& block : write_blocks_) {
     std::vector<std::uint16_t> words;
     for (const std::size_t index : block.points) {
       const ModbusPoint& point = written_[index];
@@ -82,6 +85,7 @@ DeviceProblem ModbusDriver::write(std::span<const double> outputs, WriteDeadline
     if (const auto failure = connection_.write(block.table, block.address, words, deadline)) {
       return fmt::format("writing at address {}: {}", block.address, failure->text);
     }
+    last_taken_[at++] = std::move(words);
   }
   return std::nullopt;
 }
@@ -89,15 +93,26 @@ DeviceProblem ModbusDriver::write(std::span<const double> outputs, WriteDeadline
 DeviceProblem ModbusDriver::enter_safe_state() {
   connection_.give_up_waiting_at(WriteDeadline::max());
   // Each of these helps by itself, so one that is refused does not hold back the rest.
-  std::optional<ModbusFailure> first = write_point(device_.heartbeat, 0);
-  for (std::size_t index = 0; index < outputs_.size(); ++index) {
-    const std::optional<double>& safe = outputs_[index].safe;
-    if (!safe) continue;
-    const auto failure = write_point(device_.outputs[index], *safe);
+  std::optional<ModbusFailure> first = write_safe_value(outputs_.size());
+  for (std::size_t index = 0; index < outputs_.size() && !(first && first->is_silence()); ++index) {
+    const auto failure = safe_value(index) ? write_safe_value(index) : std::nullopt;
     if (!first) first = failure;
   }
   if (!first) return std::nullopt;
   return "writing the safe state: " + first->text;
+}
+
+// Every thread of a plant may call this. Silent units take turns, since a gateway that waited for
+// two of them in a row would hold up the others for twice as long.
+WriteDeadline ModbusDriver::take_turn_from(WriteDeadline earliest) {
+  constexpr Duration spacing = 500ms;
+  static std::mutex mutex;
+  static std::map<std::pair<std::string, int>, WriteDeadline> free_from;
+  const std::scoped_lock lock{mutex};
+  WriteDeadline& free = free_from[{device_.server.host, device_.server.port}];
+  const WriteDeadline turn = std::max(earliest, free);
+  free = turn + spacing;
+  return turn;
 }
 
 std::vector<OtherDecoding> ModbusDriver::other_decodings(std::size_t channel) const {
@@ -126,7 +141,8 @@ void ModbusDriver::read_points(std::span<const ModbusPoint> points,
   // Once the device is silent, the remaining requests would each wait for a timeout of their own.
   std::optional<ModbusFailure> silence;
   bool is_first = true;
-  bool may_ask_again = between_requests_ != nullptr;
+  bool may_ask_again = between_requests_ != nullptr && !is_silent_;
+  is_silent_ = true;
   const auto ask = [&](const ModbusBlock& block) {
     if (!std::exchange(is_first, false) && between_requests_) between_requests_();
     return read_block(points, block, reads);
@@ -134,12 +150,13 @@ void ModbusDriver::read_points(std::span<const ModbusPoint> points,
   const auto fetch = [&](const ModbusBlock& block) {
     auto failure = silence ? silence : ask(block);
     const auto is_urgent = [&](std::size_t index) { return is_urgent_.at(index); };
-    if (failure && failure->exception == 0 && may_ask_again &&
+    if (failure && failure->is_silence() && may_ask_again &&
         std::ranges::any_of(block.points, is_urgent)) {
       may_ask_again = false;
       failure = ask(block);
     }
-    if (failure && failure->exception == 0) silence = failure;
+    if (failure && failure->is_silence()) silence = failure;
+    is_silent_ = is_silent_ && silence;
     for (const std::size_t index : block.points) {
       reads[index].failure = failure;
       reads[index].is_asked = true;
@@ -167,9 +184,33 @@ std::optional<ModbusFailure> ModbusDriver::read_block(std::span<const ModbusPoin
   return std::nullopt;
 }
 
-std::optional<ModbusFailure> ModbusDriver::write_point(const ModbusPoint& point, double value) {
-  const PointWords words = point.encode(value);
-  return connection_.write(point.table, point.address, std::span{words}.first(point.width()));
+std::optional<double> ModbusDriver::safe_value(std::size_t index) const {
+  return index < outputs_.size() ? outputs_[index].safe : 0;
+}
+
+// Some devices take only the whole blocks of a demand. The rest of such a block is written as the
+// device holds it, or as it last took it if it cannot be read.
+std::optional<ModbusFailure> ModbusDriver::write_safe_value(std::size_t index) {
+  const ModbusPoint& point = written_[index];
+  const PointWords own = point.encode(safe_value(index).value_or(0));
+  auto failure = connection_.write(point.table, point.address, std::span{own}.first(point.width()));
+  const auto block = std::ranges::find_if(write_blocks_, [&](const ModbusBlock& each) {
+    return std::ranges::count(each.points, index) > 0;
+  });
+  if (!failure || !failure->is_lasting_refusal() || block->points.size() == 1) return failure;
+
+  std::vector<std::uint16_t> words(block->count);
+  if (connection_.read(block->table, block->address, words))
+    words = last_taken_[block - write_blocks_.begin()];
+  if (words.empty()) return failure;
+  for (const std::size_t each : block->points) {
+    const ModbusPoint& other = written_[each];
+    if (const std::optional<double> safe = safe_value(each)) {
+      std::copy_n(other.encode(*safe).begin(), other.width(),
+                  words.begin() + (other.address - block->address));
+    }
+  }
+  return connection_.write(block->table, block->address, words);
 }
 
 std::vector<ChannelRead> ModbusDriver::decoded(std::span<const ModbusPoint> points,

@@ -30,6 +30,7 @@ class ModbusDriver final : public Driver {
   void give_up_waiting_at(WriteDeadline time) override { connection_.give_up_waiting_at(time); }
   DeviceProblem write(std::span<const double> outputs, WriteDeadline deadline) override;
   DeviceProblem enter_safe_state() override;
+  WriteDeadline take_turn_from(WriteDeadline earliest) override;
   std::vector<ChannelRead> read_back() override;
   [[nodiscard]] std::vector<OtherDecoding> other_decodings(std::size_t channel) const override;
   [[nodiscard]] RequestCounts requests() const override {
@@ -47,7 +48,9 @@ class ModbusDriver final : public Driver {
                    std::vector<PointRead>& reads);
   std::optional<ModbusFailure> read_block(std::span<const ModbusPoint> points,
                                           const ModbusBlock& block, std::span<PointRead> reads);
-  std::optional<ModbusFailure> write_point(const ModbusPoint& point, double value);
+  // These take an index into `written_`.
+  [[nodiscard]] std::optional<double> safe_value(std::size_t index) const;
+  std::optional<ModbusFailure> write_safe_value(std::size_t index);
   static std::vector<ChannelRead> decoded(std::span<const ModbusPoint> points,
                                           std::span<const PointRead> reads);
 
@@ -57,10 +60,12 @@ class ModbusDriver final : public Driver {
   std::vector<bool> is_urgent_;       // for each channel, whether none goes stale sooner
   std::vector<ModbusBlock> read_blocks_;
   std::vector<ModbusBlock> write_blocks_;
+  std::vector<std::vector<std::uint16_t>> last_taken_;  // of each of those; empty at first
   ModbusConnection connection_;
   std::vector<PointRead> last_read_;
   std::function<void()> between_requests_;
   int heartbeat_ = 0;
+  bool is_silent_ = false;  // no request of the last poll was answered
 };
 
 }  // namespace tidal

@@ -77,8 +77,8 @@ const char* tidal_driver_write(void* handle, const double* outputs);
 const char* tidal_driver_safe_state(void* handle);
 
 /* Follows each call of tidal_driver_safe_state, with one element for each output. Write those that
- * are TIDAL_GOOD, leave the others alone, and do not feed the watchdog. A driver may lack
- * this function, but is then refused with a map that gives a `safe` value. */
+ * are TIDAL_GOOD, leave the others alone, and do not feed the watchdog. Unless the map says
+ * otherwise, that is a pitch demand of 90 degrees. */
 const char* tidal_driver_write_safe_values(void* handle, const struct TidalValue* safe);
 
 /* Like tidal_driver_open, it must change nothing in the device. */

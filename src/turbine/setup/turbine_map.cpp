@@ -83,12 +83,8 @@ TurbineMap parse_turbine_map(std::string_view text, const std::filesystem::path&
   if (is_modbus) {
     map.device = read_modbus_device(section, map.declared, rounded);
   } else {
-    const auto gives_safe = [](std::optional<TomlTable>& output) {
-      return output && output->has("safe");
-    };
     map.device = DriverLibrary{absolute(file).parent_path() / section.text("path"),
-                               section.text("settings", ""),
-                               std::ranges::any_of(map.declared.output_sections, gives_safe)};
+                               section.text("settings", "")};
   }
 
   section.refuse_other_keys();
@@ -137,6 +133,12 @@ TurbineMap read_fitting_map(const std::filesystem::path& folder, TurbineId turbi
   const std::filesystem::path file = map_file_in(folder, turbine);
   TurbineMap map = parse_turbine_map(read_text_file(file), file);
   require_fit(map, ratings, signals);
+  try {
+    if (const auto* library = std::get_if<DriverLibrary>(&map.device))
+      refuse_outdated_driver(*library);
+  } catch (const InputError& error) {
+    map.device_section.refuse("path", error.what());
+  }
   return map;
 }
 

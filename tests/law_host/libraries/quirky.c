@@ -124,14 +124,14 @@ static int use_libc(const char* input_name) {
   char* whole_name = realpath(input_name, NULL);
   FILE* scratch = tmpfile();
   struct stat here;
-  const int worked =
-      speeds[299] == 299 && told.memory > 0 && told.random[0] != told.random[1] &&
-      whole_name != NULL && getcwd((char*)told.folder, sizeof told.folder) != NULL &&
-      uname((void*)&told.system) == 0 && getrlimit(RLIMIT_STACK, (void*)&told.stack) == 0 &&
-      sched_getaffinity(0, sizeof told.cores, (void*)&told.cores) == 0 && access(".", W_OK) == 0 &&
-      stat((char*)told.folder, &here) == 0 && S_ISDIR(here.st_mode) && scratch != NULL &&
-      fputs("noted", scratch) >= 0 && fflush(scratch) == 0 && fsync(fileno(scratch)) == 0 &&
-      fclose(scratch) == 0;
+  const int worked = speeds[299] == 299 && told.memory > 0 && told.random[0] != told.random[1] &&
+                     whole_name != NULL && getcwd((char*)told.folder, sizeof told.folder) != NULL &&
+                     uname((void*)&told.system) == 0 &&
+                     getrlimit(RLIMIT_STACK, (void*)&told.stack) == 0 &&
+                     sched_getaffinity(0, sizeof told.cores, (void*)&told.cores) == 0 &&
+                     access(".", W_OK) == 0 && stat((char*)told.folder, &here) == 0 &&
+                     S_ISDIR(here.st_mode) && scratch != NULL && fputs("noted", scratch) >= 0 &&
+                     fflush(scratch) == 0 && fsync(fileno(scratch)) == 0 && fclose(scratch) == 0;
   free(whole_name);
   return worked;
 }
@@ -155,7 +155,8 @@ static void return_a_log(float* records, char* output_name) {
   for (int channel = 0; channel < channels; ++channel)
     records[first + channel] = 0.03F * (float)channel;
   memset(output_name, ';', (size_t)records[63]);
-  if (channels > records[61] || first + records[61] > records[128] || records[63] < 22 * channels)
+  const int most = (int)records[61];
+  if (channels > most || first + most > (int)records[128] || (int)records[63] < 22 * channels)
     records[TORQUE_DEMAND_NM] = NAN;
 }
 
