@@ -26,7 +26,8 @@ void DeviceControl::observe(DeviceValues values) {
   handover_.observe({if_good(standard_input::rotor_speed, sensors_.rotor_speed_urad_s / 1e6),
                      if_good(standard_input::pitch, sensors_.pitch_mdeg / 1e3),
                      instruments_.alarm().has_value(),
-                     power_w_ > rated.watts_per_torque_and_speed() * torque_nm * turning_rad_s});
+                     power_w_ > rated.watts_per_torque_and_speed() * torque_nm * turning_rad_s,
+                     instruments_.alarm() == SensorAlarm{SensorRule::unwritable}});
   trim_.observe(if_good(standard_input::pitch, sensors_.pitch_mdeg / 1e3));
   bring_speed_up_to_date();
 }

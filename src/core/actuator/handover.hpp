@@ -23,8 +23,9 @@ namespace tidal {
 struct RotorReadings {
   std::optional<double> speed_rad_s;
   std::optional<double> pitch_deg;
-  bool has_alarm = false;        // of any sensor
-  bool generator_turns = false;  // its power is too high for its torque at a low speed
+  bool has_alarm = false;         // of any sensor
+  bool generator_turns = false;   // its power is too high for its torque at a low speed
+  bool only_writes_fail = false;  // that is the alarm, and the sensors are sound
 };
 
 class Handover {
@@ -58,7 +59,10 @@ class Handover {
     const bool can_drive = !is_after_pause() && readings_.speed_rad_s && !readings_.has_alarm;
     const bool is_to_run = demand.pitch_deg < Ratings::feathered_deg;
     const bool may_run = !is_slow() || readings_.pitch_deg.value_or(0) >= working_pitch_deg;
-    is_driving_ = is_driving_ || (can_drive && ((is_to_run && may_run) || is_at_rest()));
+    // A device may refuse its safe state and yet take demands, and only one of those can show that.
+    const bool can_park =
+        can_drive || (!is_after_pause() && readings_.speed_rad_s && readings_.only_writes_fail);
+    is_driving_ = is_driving_ || (can_drive && is_to_run && may_run) || (can_park && is_at_rest());
 
     const bool doubts_rest = !is_at_rest() && (is_rest_sudden_ || readings_.generator_turns);
     if (demand.brake && !is_braking_ && doubts_rest) is_driving_ = false;
