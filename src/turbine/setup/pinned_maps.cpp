@@ -41,7 +41,10 @@ void read_libraries_in(const fs::path& folder, FileContents& files) {
 class MirroredFiles {
  public:
   MirroredFiles() {
-    std::string name = fs::temp_directory_path() / "tidal-drivers-XXXXXX";
+    // A service's runtime folder is in memory, so a full disk does not keep it from starting.
+    const char* runtime = ::secure_getenv("RUNTIME_DIRECTORY");
+    std::string name =
+        (runtime != nullptr ? runtime : fs::temp_directory_path()) / "tidal-drivers-XXXXXX";
     if (::mkdtemp(name.data()) == nullptr) {
       throw std::system_error{errno, std::generic_category(), "cannot create " + name};
     }
