@@ -213,7 +213,8 @@ void LibraryExaminer::run(const LibraryScript& script) {
         }
         result.top_speed_percent = 100 * loop.top_speed_rad_s / options_.host.ratings.speed_rad_s();
         result.digest = hash_of(std::array{result.digest, first_.law.digest()});
-        generating += loop.actuation.mode == Mode::generating ? 1 : 0;
+        const bool is_library_in_use = !first_.library.state().empty();
+        generating += is_library_in_use && loop.actuation.mode == Mode::generating ? 1 : 0;
         with_pitch += first_.law.library_had_pitch() ? 1 : 0;
       });
   result.shipped_energy_kwh = run_script(script, options_, pitch_and_brake_law, [](auto&) {});
