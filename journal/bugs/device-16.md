@@ -8,8 +8,8 @@
 
 **Cause:** src/turbine/drivers/library_driver.cpp passes no values, and `TidalSignal` has none.
 
-**Fix:** A driver has a sixth function, `tidal_driver_write_safe_values`. One that lacks it is refused by name if its map gives a `safe` value, and its turbine stays stopped. With any other map it serves as before: the device feathers by itself, and the default of 90° is not written. The last release ignores the function, so one library serves both ([late-demands](../late-demands.md)).
+**Fix:** A driver has a sixth function, `tidal_driver_write_safe_values`. One that lacks it is refused ([FEATHER-1](feather-1.md)). The last release ignores the function, so one library serves both ([late-demands](../late-demands.md)).
 
-**Test:** `FilesDriver.FeathersInTheSafeStateButLeavesTheTorque` and `FilesDriver.ThatCannotWriteSafeValuesServesOnlyAMapThatGivesNone`.
+**Test:** `FilesDriver.FeathersInTheSafeStateButLeavesTheTorque` and `FilesDriver.ThatCannotWriteSafeValuesIsRefusedEverywhere`.
 
-**Cost:** An owner whose map gives a `safe` value must add the function before upgrading a plant.
+**Cost:** The owner of an older driver must add the function before upgrading a plant.

@@ -1,6 +1,6 @@
 # FEATHER-1: A driver of the last release is given no default of 90° in the safe state
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** a reading of the fix of [DEVICE-16](device-16.md), repeated with the example driver.
 
@@ -8,8 +8,8 @@
 
 **Cause:** Such a driver has one function that writes outputs, and that writes all of them and feeds the watchdog.
 
-**Fix:** None is safe ([late-demands](../late-demands.md)). To write 90° through that function, Tidal must also give a torque and a brake, and make the device obey them. That could release the brake of a device that has stopped by itself, or apply it at speed. To refuse every such driver, as was tried first, stops turbines that follow the last release's manual. Only the driver's owner can add the function.
+**Fix:** Every driver must have `tidal_driver_write_safe_values`. One that lacks it is refused by `tidal-turbine check`, by `tidal init` and by the check before an upgrade, and is never loaded. The header's version stays 1, because the last release refuses any other, and one library must serve both.
 
-**Test:** `FilesDriver.DISABLED_FeathersInTheSafeStateThoughItCannotWriteSafeValues`.
+**Test:** `FilesDriver.ThatCannotWriteSafeValuesIsRefusedEverywhere` and `FilesDriver.FeathersInTheSafeStateButLeavesTheTorque`.
 
-**Cost:** none
+**Cost:** The owner of such a driver must add the function before upgrading.

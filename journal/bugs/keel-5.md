@@ -1,6 +1,6 @@
 # KEEL-5: With a full temporary folder, one library driver keeps all of a plant's turbines down after a crash
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of the recent fixes to real turbines, against a mock PLC.
 
@@ -8,8 +8,8 @@
 
 **Cause:** By the code, the fix of [ROTOR-3](rotor-3.md) caused it; before it, the folder was used only if a driver's files had changed. `restore_pinned_libraries` in src/turbine/setup/pinned_maps.cpp builds a new tree of links at each start of the process, and any error ends the whole plant. A process that is killed also leaves its tree behind.
 
-**Fix:** The supervisor makes the copies and their tree of links once, when it pins the files, and hands each process their paths. So a crash needs no room anywhere, and leaves nothing behind. The tree is locked, so that systemd's cleaner of old files spares it. What remains: a service that is started with no room for it says so, and loads each driver from its copy in memory. A driver that needs files beside it then keeps its own turbine stopped. To try: make the tree in the service's runtime folder, or load the files in place while they are still as pinned.
+**Fix:** The supervisor makes the copies and their tree of links once, when it pins the files, and hands each process their paths. So a crash needs no room anywhere. A service builds the tree in its runtime folder, which is in memory. A plant that is started by hand uses the temporary folder, and says so if that has no room.
 
-**Test:** `FilesDriver.FindsWhatLayBesideItThoughNoTemporaryFileCanBeMade` and `FilesDriver.IsLoadedAsItWasPinnedThoughNoTemporaryFileCanBeMade`. `FilesDriver.DISABLED_FindsWhatLayBesideItThoughItWasPinnedWithNoTemporaryFile` shows the rest.
+**Test:** `FilesDriver.FindsWhatLayBesideItThoughNoTemporaryFileCanBeMade`, `FilesDriver.IsLoadedAsItWasPinnedThoughNoTemporaryFileCanBeMade` and `FilesDriver.FindsWhatLayBesideItThoughItsServiceBeganWithNoRoomForTemporaryFiles`.
 
 **Cost:** none

@@ -1,6 +1,6 @@
 # LISTED-3: Two equally damaged replicas outvote the sound one
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** a review of the project's own record ([fresh-seeds](../fresh-seeds.md)). It has been reproduced, as far as its test goes.
 
@@ -8,10 +8,10 @@
 
 **Cause:** `mark_if_damaged` in src/core/unit/state_machine.cpp leaves out a library's state, and bits that flip within a step.
 
-**Fix:** Before each call, a library's process finds its state again, and ends if that is not what the last call left. Its replica then votes for nothing, and joins again.
+**Fix:** Before each call, a library's process finds its state again, and checks the next two pages of its code and constants against their sums after start-up. It ends if either differs. Its replica then votes for nothing, and joins again ([a library's stop](../a-librarys-stop.md)).
 
-What remains is the same flip on two hosts, either within one call or in memory that the library never writes. No check within a replica can see the first, short of computing everything twice, and the second would take a hash of megabytes in each cycle. Both are one error made twice, which P13 excludes, as any vote of two in three must.
+The same flip on two hosts is still obeyed within one step, or until the check reaches its page. No vote of two in three can tell that from one damaged replica, so docs/promises.md states it as an assumption.
 
-**Test:** `Served.ACopyWhoseStateIsDamagedBetweenCallsGivesNoResult`. `tests/open_bugs/library/two_equally_damaged_libraries_outvote_the_sound_one.py` shows the rest.
+**Test:** `Served.ACopyWhoseStateIsDamagedBetweenCallsGivesNoResult` and `Library.EndsWithinSecondsOfAFlippedBitInMemoryThatItNeverWrites`.
 
-**Cost:** Each call searches the library's written pages twice. [Measured](../cost-of-the-fixes.md) with 300 turbines under ROSCO, the controllers took 12.9 cores with the second search and 11.5 without, in runs that varied by more than that ([TOLL-1](toll-1.md)).
+**Cost:** Each call searches the library's written pages twice, and reads 8 KiB more. [Measured](../cost-of-the-fixes.md) with 300 turbines under ROSCO, the controllers took 12.9 cores with the second search and 11.5 without, in runs that varied by more than that ([TOLL-1](toll-1.md)).
