@@ -84,11 +84,19 @@ TEST(ScenarioFile, MistakesNameThePlaceAndTheRemedy) {
               ThrowsMessage<InputError>(HasSubstr("`array.turbines` is missing")));
 }
 
-TEST(Expectations, AFigureOverItsLimitUnmeasuredOrMisspeltIsAMiss) {
-  const Scenario scenario = parse("expect = { a = 2, b = 2, c = 2, d = 2 }");
+TEST(Expectations, AFigureOverItsLimitOrUnmeasuredIsAMiss) {
+  const Scenario scenario = parse("expect = { a = 2, b = 2, c = 2 }");
   EXPECT_THAT(missed_expectations(scenario, {{"a", 2}, {"b", 2.5}, {"c", nullptr}}),
-              ElementsAre("b is 2.5, over the expected 2", HasSubstr("c was not measured"),
-                          HasSubstr("names d")));
+              ElementsAre("b is 2.5, over the expected 2", HasSubstr("c was not measured")));
+}
+
+TEST(Expectations, AMisspeltFigureIsBadInput) {
+  const nlohmann::json report{{"a", 2}, {"c", nullptr}, {"name", "calm"}};
+  EXPECT_NO_THROW(require_known_figures(parse("expect = { a = 2, c = 2 }"), report));
+  for (const char* text : {"expect = { d = 2 }", "expect = { name = 2 }"}) {
+    EXPECT_THAT([&] { require_known_figures(parse(text), report); },
+                ThrowsMessage<InputError>(HasSubstr("no figure of report.json")));
+  }
 }
 
 TEST(Expectations, ThoseForOneHorizonHoldAtNoOther) {

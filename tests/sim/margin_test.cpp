@@ -40,8 +40,8 @@ TEST(Margin, AWideBoundLeavesClocksAsCloseAsANarrowOne) {
   const auto wide = play(host_dies, setting).report.figures;
   setting.clock_bound = narrow_bound;
   const auto narrow = play(host_dies, setting).report.figures;
-  EXPECT_LE(wide.skew_unit_us_p999, 1.1 * narrow.skew_unit_us_p999);
-  EXPECT_LE(wide.skew_array_us_p999, 1.1 * narrow.skew_array_us_p999);
+  EXPECT_LE(wide.skew_unit_us_p999, 1.1 * narrow.skew_unit_us_p999.value());
+  EXPECT_LE(wide.skew_array_us_p999, 1.1 * narrow.skew_array_us_p999.value());
 }
 
 // The twelve units have ten phases, and the host leads some and follows in others.

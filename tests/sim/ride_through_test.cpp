@@ -163,7 +163,7 @@ TEST_P(AtHorizon, KilledLeadersAndHostsCostNoCycleAndAreSoonBack) {
     EXPECT_GT(figures.rejoins, 0) << name;
     EXPECT_LE(figures.rejoin_ms_p99, 100) << name;
     // An order is taken within 30 ms, and is in force exactly the horizon later.
-    EXPECT_LE(figures.setpoint_effect_ms_p99 - 10 * GetParam(), 30) << name;
+    EXPECT_LE(figures.setpoint_effect_ms_p99.value() - 10 * GetParam(), 30) << name;
   }
 }
 

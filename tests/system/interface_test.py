@@ -176,7 +176,13 @@ class CommandLine:
 
 
 def wrong_shape(folder, report, keys):
-    yield from (f"{key} is no number" for key in keys if type(report.get(key)) not in (int, float))
+    counts = {"rejoin_": report["rejoins"], "setpoint_": report["setpoints_saved"], "curtail_": 0}
+    may_be_null = tuple(prefix for prefix, count in counts.items() if count == 0)
+    for key in keys:
+        if key in report and report[key] is None and key.startswith(may_be_null):
+            continue
+        if type(report.get(key)) not in (int, float):
+            yield f"{key} is no number"
     for promise in (f"P{number}" for number in range(1, 9)):
         if not {"checked", "broken"} <= report["promises"].get(promise, {}).keys():
             yield f"the report lacks {promise}"

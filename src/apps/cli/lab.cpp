@@ -204,6 +204,7 @@ lab::Scenario scenario_of(const DrillFlags& flags) {
 
 void drill_and_check(const DrillFlags& flags) {
   const lab::Scenario scenario = scenario_of(flags);
+  require_known_figures(scenario, report_json(lab::RunReport{}));
   const Progress progress = shown_progress().stage("drilling");
   flags.print(fmt::format("Drilling \"{}\": {} turbines on {} hosts for {} s.", scenario.name,
                           scenario.array.turbines, scenario.array.hosts, in_s(scenario.duration)));

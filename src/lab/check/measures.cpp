@@ -11,11 +11,12 @@ constexpr std::int64_t cycles_charged_to_leader_fault = 10;
 constexpr Duration traffic_totals_period = 1s;
 
 // By nearest rank, so it is always a value that was seen.
-Duration percentile(std::vector<Duration> values, std::int64_t per_thousand) {
-  if (values.empty()) return {};
+std::optional<double> percentile(std::vector<Duration> values, std::int64_t per_thousand,
+                                 Duration unit) {
+  if (values.empty()) return std::nullopt;
   const auto rank = values.begin() + ((std::ssize(values) * per_thousand + 999) / 1000 - 1);
   std::ranges::nth_element(values, rank);
-  return *rank;
+  return std::chrono::duration<double, std::nano>{*rank} / unit;
 }
 
 double ratio(auto amount, auto per) {
@@ -264,12 +265,12 @@ RunFigures Measures::figures(const RunInfo& run) const {
   const ExportErrors errors = output_.errors(run.export_periods, *run.judged_until, run.ratings);
   figures.export_over_percent_max = errors.over_percent;
   figures.export_under_percent_max = errors.under_percent;
-  figures.rejoin_ms_p99 = in_ms(percentile(rejoin_waits_, 990));
-  figures.skew_unit_us_p999 = in_us(percentile(unit_skews_, 999));
-  figures.skew_array_us_p999 = in_us(percentile(array_skews, 999));
-  figures.setpoint_ack_ms_p99 = in_ms(percentile(acknowledgement_waits_, 990));
-  figures.setpoint_effect_ms_p99 = in_ms(percentile(effect_waits_, 990));
-  figures.curtail_effect_ms_max = in_ms(percentile(curtailment_waits_, 1000));
+  figures.rejoin_ms_p99 = percentile(rejoin_waits_, 990, 1ms);
+  figures.skew_unit_us_p999 = percentile(unit_skews_, 999, 1us);
+  figures.skew_array_us_p999 = percentile(array_skews, 999, 1us);
+  figures.setpoint_ack_ms_p99 = percentile(acknowledgement_waits_, 990, 1ms);
+  figures.setpoint_effect_ms_p99 = percentile(effect_waits_, 990, 1ms);
+  figures.curtail_effect_ms_max = percentile(curtailment_waits_, 1000, 1ms);
   const double turbine_cycles = turbine_s / in_s(run.timing.cycle);
   figures.datagrams_per_turbine_cycle = ratio(datagrams_, turbine_cycles);
   figures.bytes_per_turbine_cycle = ratio(bytes_, turbine_cycles);

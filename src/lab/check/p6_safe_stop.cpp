@@ -100,8 +100,15 @@ bool is_joining(const UnitRun& run, ReplicaIndex index, TrueTime time) {
   return last != nullptr && last->kind != EventKind::admitted;
 }
 
-// The watchdog is for when no replica is left. A healthy survivor must request the stop before the
-// watchdog does.
+// A host that is short of CPU may shed a replica, which then steps a cycle only after it is over.
+bool has_stepped_late(const UnitRun& run, ReplicaIndex index, const Recorded<CommandRecord>& stop) {
+  return std::ranges::any_of(run.evidence.steps, [&](const Recorded<Stepped>& step) {
+    return step.index == index && step.cycle == stop.cycle && step.at > stop.at;
+  });
+}
+
+// The watchdog is for when no replica is left. A healthy survivor that runs must request the stop
+// before the watchdog does.
 void check_survivor_asks(const AnalyzedRun& run, const CycleSet& down, Findings& findings) {
   for (const Recorded<CommandRecord>& stop : run.evidence.commands) {
     if (!is_accepted(stop) || stop.kind == CommandKind::control) continue;
@@ -117,8 +124,8 @@ void check_survivor_asks(const AnalyzedRun& run, const CycleSet& down, Findings&
       const auto survivor =
           static_cast<ReplicaIndex>(std::ranges::find(troubled, false) - troubled.begin());
       if (is_joining(run, survivor, stop.at)) continue;
-      findings.expect(stop.kind == CommandKind::safe_stop, p6, stop.cycle,
-                      "the last replica left the stop to the watchdog");
+      findings.expect(stop.kind == CommandKind::safe_stop || has_stepped_late(run, survivor, stop),
+                      p6, stop.cycle, "the last replica left the stop to the watchdog");
     }
   }
 }

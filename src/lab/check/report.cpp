@@ -71,17 +71,17 @@ json figures_json(const RunFigures& figures) {
           {"needless_stops", figures.needless_stops},
           {"safe_stop_cycles_max", figures.safe_stop_cycles_max},
           {"rejoins", figures.rejoins},
-          {"rejoin_ms_p99", figures.rejoin_ms_p99},
+          {"rejoin_ms_p99", or_null(figures.rejoin_ms_p99)},
           {"moves", figures.moves},
           {"spare_ms_max", figures.spare_ms_max},
-          {"skew_unit_us_p999", figures.skew_unit_us_p999},
-          {"skew_array_us_p999", figures.skew_array_us_p999},
+          {"skew_unit_us_p999", or_null(figures.skew_unit_us_p999)},
+          {"skew_array_us_p999", or_null(figures.skew_array_us_p999)},
           {"setpoints_saved", figures.setpoints_saved},
           {"setpoints_refused", figures.setpoints_refused},
           {"setpoints_unknown", figures.setpoints_unknown},
-          {"setpoint_ack_ms_p99", figures.setpoint_ack_ms_p99},
-          {"setpoint_effect_ms_p99", figures.setpoint_effect_ms_p99},
-          {"curtail_effect_ms_max", figures.curtail_effect_ms_max},
+          {"setpoint_ack_ms_p99", or_null(figures.setpoint_ack_ms_p99)},
+          {"setpoint_effect_ms_p99", or_null(figures.setpoint_effect_ms_p99)},
+          {"curtail_effect_ms_max", or_null(figures.curtail_effect_ms_max)},
           {"export_over_percent_max", or_null(figures.export_over_percent_max)},
           {"export_under_percent_max", or_null(figures.export_under_percent_max)},
           {"datagrams_per_turbine_cycle", figures.datagrams_per_turbine_cycle},
@@ -153,25 +153,29 @@ std::string summarize_libraries(const RunReport& report) {
 
 std::string summarize_figures(const RunReport& report) {
   const RunFigures& figures = report.figures;
+  const auto shown = [](std::optional<double> figure, int decimals, const char* unit) {
+    return figure ? fmt::format("{:.{}f} {}", *figure, decimals, unit) : std::string{"-"};
+  };
   std::string text = fmt::format(
       "  missed     {} of {} cycles ({:.1f} per million), worst gap {}; plant late {}, "
       "machine stall gaps {}\n"
       "  faults     {} hit a leader, {:.3f} missed for each; {} commands from deputies; "
-      "{} rejoins, {:.0f} ms (p99)\n"
+      "{} rejoins, {} (p99)\n"
       "  stops      {}, {} released, {} needless; at most {} cycles to stop\n"
-      "  skew       {:.0f} us in a unit, {:.0f} us across the array (p99.9)\n"
-      "  setpoints  {} saved, {} refused, {} unknown; answered in {:.1f} ms, "
-      "in effect in {:.1f} ms (p99)\n"
+      "  skew       {} in a unit, {} across the array (p99.9)\n"
+      "  setpoints  {} saved, {} refused, {} unknown; answered in {}, "
+      "in effect in {} (p99)\n"
       "  at the end {} turbines not commanded ({} stopped), {} units not fully redundant; {} left "
       "so by "
       "stalls\n",
       figures.missed, figures.turbine_cycles, figures.missed_per_million, figures.worst_gap,
       figures.plant_late_cycles, figures.machine_stall_gaps, figures.leader_faults,
       figures.missed_per_leader_fault, figures.deputy_commands, figures.rejoins,
-      figures.rejoin_ms_p99, figures.safe_stops, figures.released_stops, figures.needless_stops,
-      figures.safe_stop_cycles_max, figures.skew_unit_us_p999, figures.skew_array_us_p999,
+      shown(figures.rejoin_ms_p99, 0, "ms"), figures.safe_stops, figures.released_stops,
+      figures.needless_stops, figures.safe_stop_cycles_max,
+      shown(figures.skew_unit_us_p999, 0, "us"), shown(figures.skew_array_us_p999, 0, "us"),
       figures.setpoints_saved, figures.setpoints_refused, figures.setpoints_unknown,
-      figures.setpoint_ack_ms_p99, figures.setpoint_effect_ms_p99,
+      shown(figures.setpoint_ack_ms_p99, 1, "ms"), shown(figures.setpoint_effect_ms_p99, 1, "ms"),
       report.uncommanded_turbines.size(), report.stopped_turbines.size(),
       report.degraded_turbines.size(), report.stalled_turbines.size());
   if (figures.held_cycles > 0) {

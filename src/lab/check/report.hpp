@@ -69,7 +69,7 @@ enum class RideThroughObstacle : std::uint8_t {
 
 std::string_view name_of(RideThroughObstacle obstacle);
 
-// A percentile or a ratio of nothing is zero.
+// A percentile of nothing is empty, and a ratio of nothing is zero.
 struct RunFigures {
   Cycle first_cycle;
   Cycle last_cycle;
@@ -96,17 +96,17 @@ struct RunFigures {
   std::uint64_t needless_stops = 0;
   std::uint64_t safe_stop_cycles_max = 0;
   std::uint64_t rejoins = 0;
-  double rejoin_ms_p99 = 0;
+  std::optional<double> rejoin_ms_p99;
   std::uint64_t moves = 0;
   double spare_ms_max = 0;
-  double skew_unit_us_p999 = 0;
-  double skew_array_us_p999 = 0;
+  std::optional<double> skew_unit_us_p999;
+  std::optional<double> skew_array_us_p999;
   std::uint64_t setpoints_saved = 0;
   std::uint64_t setpoints_refused = 0;
   std::uint64_t setpoints_unknown = 0;
-  double setpoint_ack_ms_p99 = 0;
-  double setpoint_effect_ms_p99 = 0;
-  double curtail_effect_ms_max = 0;
+  std::optional<double> setpoint_ack_ms_p99;
+  std::optional<double> setpoint_effect_ms_p99;
+  std::optional<double> curtail_effect_ms_max;
   double datagrams_per_turbine_cycle = 0;
   double bytes_per_turbine_cycle = 0;
   double wakes_per_turbine_cycle = 0;

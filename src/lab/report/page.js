@@ -81,15 +81,16 @@ function showVerdict() {
 
 function showFigures() {
   const unlessNone = (count, text) => (count > 0 ? text : "–");
+  const measured = (figure, unit) => (figure === null ? "–" : `${number(figure)} ${unit}`);
   const headlines = [
     [number(report.unserved_per_million), "turbine-cycles unserved per million, whatever the reason"],
     [number(report.latched_stops), "latched stops, which need a person"],
     [unlessNone(report.leader_faults, number(report.missed_per_leader_fault)), `missed per leader fault, in ${plural(report.leader_faults, "fault")}`],
     [number(report.missed), `missed of ${number(report.turbine_cycles)} turbine-cycles`],
     [number(report.safe_stops), `safe stops, ${number(report.released_stops)} ridden through${report.promises.P4.checked ? ` and ${number(report.needless_stops)} needless` : ""}`],
-    [unlessNone(report.rejoins, `${number(report.rejoin_ms_p99)} ms`), "for a replica to be reintegrated (p99)"],
-    [unlessNone(report.setpoints_saved, `${number(report.setpoint_ack_ms_p99)} ms`), "to acknowledge a setpoint (p99)"],
-    [`${number(report.skew_unit_us_p999)} µs`, "between a unit's clocks (p99.9)"],
+    [measured(report.rejoin_ms_p99, "ms"), "for a replica to be reintegrated (p99)"],
+    [measured(report.setpoint_ack_ms_p99, "ms"), "to acknowledge a setpoint (p99)"],
+    [measured(report.skew_unit_us_p999, "µs"), "between a unit's clocks (p99.9)"],
   ];
   for (const [figure, meaning] of headlines) $("headlines").append(html("div", "", html("b", "", figure), html("small", "", meaning)));
   for (const [key, value] of Object.entries(report)) {

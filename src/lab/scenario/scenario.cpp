@@ -146,6 +146,16 @@ ArraySize full_size(const Scenario& scenario) {
   return size;
 }
 
+void require_known_figures(const Scenario& scenario, const nlohmann::json& any_report) {
+  for (const Expectation& expected : scenario.expectations) {
+    const auto figure = any_report.find(expected.figure);
+    if (figure != any_report.end() && (figure->is_number() || figure->is_null())) continue;
+    throw InputError(fmt::format(
+        "[expect] names {}, which is no figure of report.json; docs/records.md lists them",
+        expected.figure));
+  }
+}
+
 std::vector<std::string> missed_expectations(const Scenario& scenario,
                                              const nlohmann::json& report) {
   std::vector<std::string> missed;
@@ -153,10 +163,7 @@ std::vector<std::string> missed_expectations(const Scenario& scenario,
     const int horizon = scenario.timing.horizon_cycles;
     if (expected.horizon_cycles.value_or(horizon) != horizon) continue;
     const auto figure = report.find(expected.figure);
-    if (figure == report.end() || !(figure->is_number() || figure->is_null())) {
-      missed.push_back(
-          fmt::format("[expect] names {}, which is no figure of report.json", expected.figure));
-    } else if (figure->is_null()) {
+    if (figure == report.end() || !figure->is_number()) {
       missed.push_back(fmt::format("{} was not measured in this run, so [expect] cannot limit it",
                                    expected.figure));
     } else if (figure->get<double>() > expected.at_most) {

@@ -340,6 +340,10 @@ Instances all_instances(const Scenario& scenario, const Schedule& first);
 // The array's size with all its growth, and without any retirement.
 ArraySize full_size(const Scenario& scenario);
 
+// Call before the run. Throws InputError if [expect] names something that a report has no figure
+// for.
+void require_known_figures(const Scenario& scenario, const nlohmann::json& any_report);
+
 // Compares report.json with the scenario's [expect] table. Returns a sentence for each figure that
 // is over its limit, absent, or null (as CPU time is in a simulation).
 std::vector<std::string> missed_expectations(const Scenario& scenario,

@@ -208,6 +208,7 @@ Run simulate_into(const std::filesystem::path& folder, const Scenario& scenario,
                   const Progress& progress) {
   // Bad input is refused before an earlier run's records are removed.
   require_traced_unit(scenario, trace);
+  require_known_figures(scenario, report_json(RunReport{}));
   const std::vector<RunLibrary> libraries = libraries_of(scenario);
   claim_run_folder(folder,
                    describe_run(scenario.name, RunKind::simulation, plan(array_config(scenario))));
