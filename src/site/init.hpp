@@ -41,6 +41,7 @@ std::string commented_config(const NewSite& new_site);
 struct WrittenSite {
   std::vector<std::string> machines;  // their addresses
   bool schedule_changed = false;      // from the one in the machines' folders before
+  bool is_uprated = false;            // likewise: a higher rated power or speed
   // Addresses that have ceased to run a gateway. The new inventory does not reach those services.
   std::vector<std::string> former_gateways;
   std::vector<TurbineId> missing_maps;  // real turbines that have none yet

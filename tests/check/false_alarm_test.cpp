@@ -86,7 +86,7 @@ TEST_F(NoFalseAlarm, ButOneForAColdStartsAdmissionAfterItsFirstVote) {
 
 TEST_F(NoFalseAlarm, ForLimitsThatAnEarlierRunSavedUnderOtherRatings) {
   info.kind = RunKind::service;
-  info.ratings.power_w /= 2;
+  info.ratings.power_w *= 2;
   EXPECT_THAT(broken(), testing::HasSubstr("P3"));
   for (Entry& entry : entries) {
     if (auto* start = std::get_if<ColdStarted>(&entry.record)) start->from.generation = Cycle{7};

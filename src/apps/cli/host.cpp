@@ -16,6 +16,7 @@
 #include "os/store.hpp"
 #include "os/system.hpp"
 #include "record/run_info.hpp"
+#include "site/earlier_runs.hpp"
 #include "site/keys.hpp"
 #include "site/peer_probe.hpp"
 #include "site/secrets.hpp"
@@ -59,6 +60,11 @@ LaunchPlan launch_for(const ShareOptions& options, const SiteConfig& site) {
   launch.run = site.files.data;
   launch.laws = options.config.parent_path() / law::laws_folder_name;
   migration::migrate_machine(launch.data);
+  const RunInfo next_run = describe_run("tidal host", RunKind::site, launch.schedule);
+  if (const auto earlier = set_other_run_aside(launch.run, next_run)) {
+    log_line(fmt::format("Records of other timing, ratings or signals are now in {}.",
+                         earlier->string()));
+  }
   return launch;
 }
 

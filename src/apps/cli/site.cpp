@@ -106,6 +106,7 @@ void print_site(const WrittenSite& written, const InitFlags& flags) {
   if (flags.json) {
     const nlohmann::json json{{"machines", written.machines},
                               {"schedule_changed", written.schedule_changed},
+                              {"uprated", written.is_uprated},
                               {"former_gateways", written.former_gateways},
                               {"missing_maps", written.missing_maps}};
     return fmt::print("{}\n", json.dump(2));
@@ -117,6 +118,13 @@ void print_site(const WrittenSite& written, const InitFlags& flags) {
   if (written.schedule_changed) {
     fmt::print(
         "The schedule has CHANGED. If the array is running, stop all of it before you deploy.\n");
+  }
+  if (written.is_uprated) {
+    fmt::print(
+        "The ratings are HIGHER, but each turbine keeps its saved limits, which are at most the "
+        "old\n"
+        "ratings. Once the array runs, raise them with `tidal curtail 100` and `tidal set --all "
+        "--speed`.\n");
   }
   if (const std::size_t count = written.missing_maps.size(); count > 0) {
     fmt::print("Each real turbine needs a map. Write {}{}, and run `tidal init {}` again.\n",

@@ -18,15 +18,6 @@ bool is_conditional(const Request& request) {
   return !is_stop(request.change);
 }
 
-// Visits the revisions that last set the values which `change` names.
-void for_each_named(auto& last_set, const Change& change, auto visit) {
-  if (change.power_limit_w) visit(last_set.power_limit);
-  if (change.speed_limit_urad_s) visit(last_set.speed_limit);
-  if (change.run) visit(last_set.run);
-  if (change.tuning != Tuning{}) visit(last_set.tuning);
-  if (change.export_share_w) visit(last_set.export_share);
-}
-
 // Another gateway, cut off from the rest, may have used its key in an earlier generation, and the
 // record of that may have been lost with the disks.
 bool key_may_predate_generation(const SetpointState& state, const Request& request) {
@@ -112,6 +103,13 @@ bool is_within(const Ratings& ratings, const Change& change) {
   return 0 <= asked.power_limit_w && asked.power_limit_w <= ratings.power_w &&
          ratings.lowest_speed_urad_s <= asked.speed_limit_urad_s &&
          asked.speed_limit_urad_s <= ratings.speed_urad_s;
+}
+
+Setpoints bounded_by(const Ratings& ratings, Setpoints setpoints) {
+  setpoints.power_limit_w = std::min(setpoints.power_limit_w, ratings.power_w);
+  setpoints.speed_limit_urad_s =
+      std::clamp(setpoints.speed_limit_urad_s, ratings.lowest_speed_urad_s, ratings.speed_urad_s);
+  return setpoints;
 }
 
 bool is_valid(const Change& change, const Ratings& ratings, Laws laws) {

@@ -28,6 +28,8 @@ namespace tidal {
 
 Orders with(Orders orders, const Change& change);
 bool is_within(const Ratings& ratings, const Change& change);
+// Limits that were saved under other ratings may lie beyond these. The ratings then hold.
+Setpoints bounded_by(const Ratings& ratings, Setpoints setpoints);
 // This depends on the laws in the build, which may differ between replicas, so no step may call it.
 bool is_valid(const Change& change, const Ratings& ratings, Laws laws);
 // Whether it sets parameters that this law does not take. No step may call this either.
@@ -91,5 +93,14 @@ Change without(Change change, Omission omission);
 const Request* request_of(const Receipt& receipt, const Requests& requests);
 
 std::optional<AssignedRevision> revision_of(const SetpointState& state, const Request& request);
+
+// Visits the revisions that last set the values which `change` names.
+void for_each_named(auto& last_set, const Change& change, auto visit) {
+  if (change.power_limit_w) visit(last_set.power_limit);
+  if (change.speed_limit_urad_s) visit(last_set.speed_limit);
+  if (change.run) visit(last_set.run);
+  if (change.tuning != Tuning{}) visit(last_set.tuning);
+  if (change.export_share_w) visit(last_set.export_share);
+}
 
 }  // namespace tidal

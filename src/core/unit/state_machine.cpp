@@ -249,7 +249,7 @@ void StateMachine::configure(const Configuration& wanted) {
 // The command that carries a trip may never be obeyed, so the trip stays until an entry shows it.
 void StateMachine::run_law(const LogEntry& entry, Duration elapsed, bool is_restarted) {
   LawInput input{.sensors = entry.sensors,
-                 .setpoints = effective_setpoints(state_),
+                 .setpoints = bounded_by(ratings_, effective_setpoints(state_)),
                  .stop_latched = entry.stop != StopCause::none,
                  .elapsed = elapsed,
                  .ratings = ratings_,

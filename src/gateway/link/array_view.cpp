@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/unit/setpoint_state.hpp"
 #include "gateway/link/submission.hpp"
 
 namespace tidal::gateway {
@@ -258,6 +259,7 @@ void ArrayView::observe(TurbineId turbine, const VersionedSetpoints& versioned, 
   if (!is_same && !is_higher) unit.stops = {};
   if (!is_same) unit.membership_decided = {};
   unit.newest = versioned;
+  unit.newest.setpoints = bounded_by(ratings_, versioned.setpoints);
   last_updates_[turbine] = ++setpoint_updates_;
 }
 

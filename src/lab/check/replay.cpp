@@ -1,4 +1,5 @@
 #include "lab/check/replay.hpp"
+#include "core/unit/setpoint_state.hpp"
 
 #include <algorithm>
 #include <utility>
@@ -68,7 +69,7 @@ class LawReplay {
     known_ &= sample != nullptr;
     if (!known_ || sample == nullptr) return std::nullopt;
     LawInput input{.sensors = sample->sensors,
-                   .setpoints = in_force_.for_law(cycle),
+                   .setpoints = bounded_by(run_.info.ratings, in_force_.for_law(cycle)),
                    .stop_latched = sample->latched_stop != Cycle{},
                    .elapsed = elapsed,
                    .ratings = run_.info.ratings};
