@@ -30,6 +30,17 @@ TrueTime time_of(int socket, std::uint32_t tcp_info::*age_ms) {
   return now - std::chrono::milliseconds{info.*age_ms};
 }
 
+// A client may write as soon as it has the kernel's answer to its SYN, but the connection exists
+// here only once that answer is acknowledged. The kernel times that trip unless it has sent the
+// answer again, which it does after one second, two more, four more, and so on.
+Duration longest_handshake(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  if (info.tcpi_total_retrans == 0) return std::chrono::microseconds{info.tcpi_rtt};
+  return std::chrono::seconds{std::int64_t{2} << std::min(info.tcpi_total_retrans, 16U)};
+}
+
 bool has_unread_bytes(int socket) {
   int count = 0;
   return ::ioctl(socket, FIONREAD, &count) != 0 || count > 0;
@@ -45,7 +56,8 @@ TrueTime last_tick() {
 
 // Until something is sent, the kernel counts the time since the last send from the handshake.
 TcpArrival::TcpArrival(int socket)
-    : earliest_(time_of(socket, &tcp_info::tcpi_last_data_sent) - longest_tick) {
+    : earliest_(time_of(socket, &tcp_info::tcpi_last_data_sent) - longest_tick),
+      opened_(earliest_ - longest_handshake(socket)) {
   const int on = 1;
   ::setsockopt(socket, SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on);
 }

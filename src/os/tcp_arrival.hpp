@@ -21,6 +21,9 @@ class TcpArrival {
   // For a socket that has just been accepted. Nothing may have been sent on it.
   explicit TcpArrival(int socket);
 
+  // The client wrote nothing to this connection before this time.
+  [[nodiscard]] TrueTime opened() const { return opened_; }
+
   // Call before each read. If it returns false, nothing is waiting: read one byte only, and call it
   // again.
   bool note_waiting_bytes(int socket);
@@ -45,6 +48,7 @@ class TcpArrival {
   TrueTime held_up_until_;
   TrueTime latest_;
   TrueTime earliest_;  // no later request arrived before this
+  TrueTime opened_;
 };
 
 }  // namespace tidal::os

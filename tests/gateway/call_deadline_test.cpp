@@ -262,15 +262,28 @@ TEST_F(ACallsDeadline, DISABLED_SparesTheWorkOfAReadWhoseClientHasLeft) {
   EXPECT_NE(answer->status, 200);
 }
 
-// The open bug WITNESS-2. The network has held this request up, and its sender's close is lost.
-TEST_F(ACallsDeadline, DISABLED_CountsFromWhenAPlainOrderWasSent) {
+// The network has held this request up, and its sender's close is lost.
+TEST_F(ACallsDeadline, CountsFromWhenAPlainOrdersConnectionOpened) {
   HttpRequest request = request_for(limit);
+  request.connection = machines[0].api.value().open_connection(machines[0].array.now);
+  const Revision at_opening = unit().newest.version.revision;
   post(olga, "setpoints", {{"turbines", {1}}, {"power_limit_w", 50'000}});
   pass(10s);
   request.arrived = machines[0].array.now;
   ask(0, request);
+  ASSERT_TRUE(until([&] { return !requests(0, 1).empty(); }));
+  EXPECT_EQ(requests(0, 1).back().seen, at_opening);
+  EXPECT_EQ(requests(0, 1).back().seen_in, unit().newest.generation_id);
+}
+
+TEST_F(ACallsDeadline, NeedsNoConditionOnAConnectionThatHasJustOpened) {
+  HttpRequest request = request_for(limit);
+  request.connection = machines[0].api.value().open_connection(machines[0].array.now);
+  const auto answer = ask(0, request);
+  ASSERT_TRUE(until([&] { return !requests(0, 1).empty(); }));
+  EXPECT_FALSE(requests(0, 1).back().seen);
   serve(1s);
-  EXPECT_EQ(unit().newest.setpoints.power_limit_w, 50'000);
+  EXPECT_TRUE(answer->response.ends_connection);
 }
 
 TEST_F(ACallsDeadline, CountsAHangDuringTheWaitForTheAuditTrail) {

@@ -72,6 +72,12 @@ class IdempotencyKeys : public Site {
     }
   }
 
+  // The arbiter saves the claim of a gateway that is alone.
+  void admit(int gateway) {
+    answer(gateway, 0, Outcome::on_disk);
+    machines[gateway].array.for_unit(0, [](auto& each) { each.requests.clear(); });
+  }
+
   void forget_stops(int gateway) {
     machines[gateway].array.for_unit(0, [](auto& each) { each.has_forgotten_stops = true; });
   }
@@ -592,6 +598,9 @@ TEST_F(IdempotencyKeys, AnIsolatedGatewayKnowsOfNoKeysInCyclesThatHaveComeAgain)
   });
   pass(500ms);
   post(0, {{"turbines", {0, 1}}, {"power_limit_w", 300'000}});
+  ASSERT_TRUE(comes_to_send(0, 0));
+  EXPECT_EQ(sent(0, 0).front().key.value().shared_until, Cycle{});
+  admit(0);
   ASSERT_TRUE(comes_to_send(0, 0) && comes_to_send(0, 1));
   EXPECT_EQ(sent(0, 0).front().key.value().shared_until, Cycle{});
   EXPECT_GT(sent(0, 1).front().key.value().shared_until, Cycle{2});
@@ -684,6 +693,25 @@ TEST_F(IdempotencyKeys, OfARemovedAccountAreNotThoseOfANewOneWithItsName) {
   }
 }
 
+TEST_F(IdempotencyKeys, AreSentByAGatewayThatIsAloneOnlyOnceTheArbiterHasSavedTheClaim) {
+  cut(0, 1);
+  pass(1s);
+  const Pending admitted = post(0, second);
+  ASSERT_TRUE(comes_to_send(0, 0));
+  EXPECT_EQ(sent(0, 0).back().change, Change{});
+  EXPECT_TRUE(sent(0, 0).back().key.value().alone);
+  EXPECT_TRUE(sent(0, 1).empty());
+  answer(0, 0, Outcome::on_disk, Cycle{1100});
+  answer(0, 1, Outcome::on_disk, Cycle{1100});
+  EXPECT_EQ(await(admitted).status, 200);
+
+  const Pending turned_away = post(1, {{"turbines", {1}}, {"power_limit_w", 1}});
+  answer(1, 0, Outcome::unchecked);
+  answer(1, 1, Outcome::forgotten);
+  EXPECT_EQ(sent(1, 1).back().expiry, only_ask);
+  EXPECT_EQ(await(turned_away).body["results"][0]["reason"], "key_unchecked");
+}
+
 TEST_F(IdempotencyKeys, TwoBodiesAtOnceAreNotBothSent) {
   const Pending one = post(0, first);
   const Pending other = post(1, second);
@@ -698,6 +726,7 @@ TEST_F(IdempotencyKeys, TwoBodiesThatWereSentWhileCutOffAreNotDeniedAfterwards) 
   const Pending unanswered = post(0, first);
   const Pending saved = post(1, second);
   ASSERT_TRUE(comes_to_send(0, 0));
+  admit(1);
   answer(1, 1, Outcome::on_disk, Cycle{1200});
   ASSERT_EQ(await(saved).status, 200);
   ASSERT_EQ(await(unanswered).status, 504);
@@ -769,6 +798,7 @@ TEST_F(IdempotencyKeys, ARepeatAtADisconnectedGatewayNamesNoCycleLaterThanTheCha
   pass(1500ms);
   const Cycle began = machines[1].array.cycle();
   const Pending repeat = post(1, {{"turbines", "all"}, {"power_limit_w", 5}});
+  admit(1);
   answer(1, 0, Outcome::on_disk, began);
   answer(1, 1, Outcome::on_disk, began + 1);
   Json answer_body = await(repeat).body;
@@ -794,6 +824,7 @@ TEST_F(IdempotencyKeys, ARepeatAfterAPartialAnswerNamesNoCycleLaterThanTheChange
   for (const Outcome at_first_turbine : {Outcome::on_disk, Outcome::forgotten}) {
     const Pending order = post(0, {{"turbines", {0, 1}}, {"power_limit_w", 300'000}});
     pass(160ms);  // in which its claim reaches no other gateway
+    admit(0);
     answer(0, 0, at_first_turbine, began);
     answer(0, 1, Outcome::forgotten);
     const Json body = await(order).body;

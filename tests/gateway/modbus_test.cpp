@@ -101,7 +101,7 @@ TEST_F(ModbusDevice, ShowsNoMoreThanTheRatingForLimitsThatWereSavedUnderAHigherO
     });
   }
   run(warm_up);
-  ASSERT_EQ(gateway.view().turbine(0, now).newest.setpoints.power_limit_w, 1'000'000);
+  ASSERT_EQ(gateway.view().turbine(0, now).newest.setpoints.power_limit_w, 500'000);
   EXPECT_THAT(read(7, 1), ElementsAre(at_rating.at(7)));
   EXPECT_THAT(read(15, 1), ElementsAre(10'000));
 }
@@ -141,6 +141,25 @@ TEST_F(ModbusDevice, DoesNotCallABlockGoodWhoseSetpointsAreUnknown) {
   run(2s);
   ASSERT_THAT(read(140, 3), Each(no_value));
   EXPECT_THAT(read(125, 1), ElementsAre(0));
+}
+
+TEST(RegisterMap, TakesAValueWithinOneStepOfARatingAsThatRating) {
+  const Ratings rated{
+      .power_w = 450'050, .speed_urad_s = 1'204'277, .lowest_speed_urad_s = 418'879};
+  const auto written = [&](std::size_t address, std::uint16_t value) {
+    return change_of(place_of(1, address, 1).value(), std::array{value}, rated);
+  };
+  for (const auto& [value, urad_s] : std::map<std::uint16_t, std::int32_t>{{418, 418'879},
+                                                                           {419, 418'879},
+                                                                           {420, 420'000},
+                                                                           {1203, 1'203'000},
+                                                                           {1204, 1'204'277},
+                                                                           {1205, 1'204'277}}) {
+    EXPECT_EQ(written(116, value), Change{.speed_limit_urad_s = urad_s});
+  }
+  EXPECT_EQ(written(115, 4500), Change{.power_limit_w = 450'050});
+  EXPECT_EQ(written(115, 1), Change{.power_limit_w = 100});
+  EXPECT_FALSE(written(116, 417) || written(116, 1206) || written(115, 4502));
 }
 
 TEST(ModbusMap, ReachesEveryTurbineOfTheLargestArrayAndNoOther) {

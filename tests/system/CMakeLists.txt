@@ -80,6 +80,12 @@ script_test(system.WhatIsSaidOfASpareIsTrue SIDE_BY_SIDE python3 trials_test.py
             an_idle_spare_that_cannot_save_is_not_shown_as_up
             an_upgrade_never_ends_a_drain_that_was_made_by_hand
             an_upgrade_knows_its_own_drain_and_a_spare_that_lacks_the_build)
+script_test(system.NoHeldOrderOrSharedKeyUndoesAnother SIDE_BY_SIDE python3 trials_test.py
+            an_order_that_was_held_up_undoes_no_later_one
+            a_lasting_connection_is_refused_only_after_anothers_change
+            one_key_saves_one_body_at_gateways_that_are_cut_apart)
+script_test(system.AChangedRatingHolds SIDE_BY_SIDE python3 trials_test.py
+            a_changed_rating_holds_or_says_why_not)
 script_test(system.LocksHoldUnderLoadAndFaults SIDE_BY_SIDE python3 locks_test.py ${tidal})
 script_test(system.NoSetOfOldDisksUndoesAnOrder SIDE_BY_SIDE python3 old_disks_test.py old ${tidal})
 script_test(system.NoSetOfEmptyDisksUndoesAnOrder SIDE_BY_SIDE

@@ -152,8 +152,10 @@ Change change_of(const SetFlags& flags) {
   if (flags.speed_rad_s) {
     const QuantityRule possible{"rad/s", rated.lowest_speed_urad_s / urad_per_rad,
                                 rated.speed_urad_s / urad_per_rad};
+    // The ratings are whole microradians, so a bound that is typed in rpm must be rounded first.
+    const double asked_rad_s = std::round(*flags.speed_rad_s * urad_per_rad) / urad_per_rad;
     change.speed_limit_urad_s =
-        rounded(possible.within_bounds("--speed", *flags.speed_rad_s) * urad_per_rad);
+        rounded(possible.within_bounds("--speed", asked_rad_s) * urad_per_rad);
   }
   if (flags.run || flags.stop) change.run = flags.run;
   if (change == Change{}) throw InputError("give --power, --speed, --run or --stop");

@@ -1,6 +1,7 @@
 #include "gateway/export_limit/routes.hpp"
 
 #include "gateway/http/fields.hpp"
+#include "gateway/link/dated_connection.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -236,6 +237,14 @@ void ExportRoutes::post_order(const Call& call) {
   const LocalTime arrived = call.request.arrived.value_or(call.now);
   require_fresh(loop_.now() - arrived);
   require_ready(array_, call.now);
+  if (!seen) refuse_if_proxied(call, "if_order");
+  const Respond respond = seen ? call.respond : ending_connection(call.respond);
+  const DatedConnection* connection = call.request.connection.get();
+  if (!seen && connection != nullptr && connection->is_old(call.now) &&
+      controller_.has_order_since(connection->opened(), array_, call.now)) {
+    return respond(problem_response(
+        HttpStatus::conflict, fmt::format("nothing was changed, as {}", changed_since_opening)));
+  }
   const bool is_known = before.state != ExportState::unknown;
   const bool is_raise = is_known ? limit_w.value_or(INT64_MAX) > before.limit_w.value_or(INT64_MAX)
                                  : controller_.raises_shares(array_, limit_w);
@@ -271,7 +280,7 @@ void ExportRoutes::post_order(const Call& call) {
        .after = values(limit_w, ramp_w_s.value_or(controller_.kept_ramp_w_s(array_))),
        .is_curtailment = limit_w && !is_raise,
        .on_unlogged = [this] { --auditing_; }},
-      [=, this, by = call.caller.name, respond = call.respond](const auto& conclude) {
+      [=, this, by = call.caller.name](const auto& conclude) {
         carry_out(*order, by, respond, conclude);
       },
       slow_disk_grace);

@@ -126,4 +126,18 @@ void decode(UrlParameters& parameters) {
   for (auto& [name, value] : parameters) value = decoded(value);
 }
 
+void refuse_if_proxied(const Call& call, std::string_view instead) {
+  if (!call.is_proxied) return;
+  throw InputError(fmt::format(
+      "nothing was changed, as a proxy may have held this order for any time; send it with {}",
+      instead));
+}
+
+Respond ending_connection(const Respond& respond) {
+  return [respond](HttpResponse response) {
+    response.ends_connection = true;
+    respond(std::move(response));
+  };
+}
+
 }  // namespace tidal::gateway

@@ -140,6 +140,9 @@ struct Call {
   // The caller has a session or token, and this gateway may have missed its revocation.
   bool may_be_revoked = false;
 
+  // It came through one of the site's proxies, so its connection shows nothing of its age.
+  bool is_proxied = false;
+
   [[nodiscard]] std::string_view header(std::string_view name) const {
     return header_in(request.headers, name);
   }
@@ -153,6 +156,11 @@ struct Call {
   [[nodiscard]] std::optional<std::int64_t> number(std::string_view name, std::int64_t least = 0,
                                                    std::int64_t most = INT64_MAX) const;
 };
+
+// These two are for an order that has neither an expiry nor a condition, and so is dated by its
+// connection (link/dated_connection.hpp). The first throws an InputError that asks for `instead`.
+void refuse_if_proxied(const Call& call, std::string_view instead);
+Respond ending_connection(const Respond& respond);
 
 inline constexpr const char* waited_too_long =
     "nothing was changed, as the order waited too long; give it again";

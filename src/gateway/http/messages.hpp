@@ -101,6 +101,11 @@ using Headers = std::vector<std::pair<std::string, std::string>>;
 // Ignores case. Empty if there is no such header.
 std::string_view header_in(const Headers& headers, std::string_view name);
 
+class DatedConnection;
+
+// How a server tells the gateway of a connection. `opened` may be too early, but never too late.
+using OpenConnection = std::function<std::shared_ptr<DatedConnection>(LocalTime opened)>;
+
 struct HttpRequest {
   std::string method;
   std::string target;
@@ -112,6 +117,7 @@ struct HttpRequest {
   SenderCheck has_sender_left;          // empty likewise
   std::string too_large;                // if the server has refused it for its size, what it said
   std::optional<LocalTime> arrived_by;  // an upper bound; by default, when it is handled
+  std::shared_ptr<DatedConnection> connection;  // null if it came through no socket
 };
 
 struct HttpResponse {
@@ -123,6 +129,8 @@ struct HttpResponse {
   std::string caller;                    // set by the router; empty if anonymous
   // Set by the router for an audited change: whether its entry would by now outlast a power cut.
   std::function<bool()> is_on_record;
+  // Its request was dated by its connection, so the client's next one is best sent on another.
+  bool ends_connection = false;
 };
 
 // Called exactly once, at once or later.

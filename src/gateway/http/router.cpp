@@ -233,6 +233,8 @@ void Router::attempt(const HttpRequest& request, const CallDeadline& deadline,
     });
   };
   call.deadline = deadline;
+  call.is_proxied =
+      std::ranges::count(proxies_, request.from) > 0 && !call.header("X-Forwarded-For").empty();
   call.await_sender = [this, deadline, uncounted](const Call::Proceed& proceed) {
     await_sender(deadline, [uncounted, proceed](LocalTime now) { proceed(now - *uncounted); });
   };

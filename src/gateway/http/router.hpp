@@ -117,6 +117,9 @@ class Router {
   // From a call's arrival to its deadline.
   void set_call_lifetime(Duration lifetime) { call_lifetime_ = lifetime; }
 
+  // See Call::is_proxied.
+  void set_proxies(std::vector<std::string> addresses) { proxies_ = std::move(addresses); }
+
   void handle(const HttpRequest& request, const Respond& respond);
 
   // For a change that was refused before it could become a call. Its sender has shown no token.
@@ -189,6 +192,7 @@ class Router {
   const Authenticator& authenticator_;
   AuditLog& trail_;
   Origins origins_;
+  std::vector<std::string> proxies_;
   std::vector<Route> routes_;
   Duration call_lifetime_ = 1s;
   LocalTime advanced_ = loop_.now();

@@ -49,6 +49,7 @@ class StampedStream : public tcp_stream {
   LocalTime arrival_of_request(bool has_read_more) {
     return local(arrival_.of_request(descriptor(), has_read_more));
   }
+  [[nodiscard]] LocalTime opened() const { return local(arrival_.opened()); }
   [[nodiscard]] LocalTime latest_arrival() const { return local(arrival_.latest()); }
 
  private:
@@ -66,13 +67,16 @@ bool holds_bytes(SecureStream& stream) {
          BIO_ctrl_pending(SSL_get_rbio(stream.native_handle())) > 0;
 }
 
+template <typename Stream>
+bool has_unread(Stream& stream) {
+  error_code error;
+  return holds_bytes(stream) || get_lowest_layer(stream).socket().available(error) > 0;
+}
+
 // A TLS client closes with a record, and sends no FIN until that is answered. Unread, it cannot be
 // told from a further request.
 bool may_be_closing(StampedStream& /*stream*/) { return false; }
-bool may_be_closing(SecureStream& stream) {
-  error_code error;
-  return holds_bytes(stream) || stream.next_layer().socket().available(error) > 0;
-}
+bool may_be_closing(SecureStream& stream) { return has_unread(stream); }
 
 asio::ssl::context tls_context(const std::filesystem::path& certificate) try {
   asio::ssl::context context{asio::ssl::context::tlsv13_server};
@@ -221,7 +225,8 @@ HttpServer::HttpServer(asio::io_context& io, const std::string& address, std::ui
 asio::awaitable<void> HttpServer::serve_connection(tcp::socket socket) {
   StampedStream plain{std::move(socket)};
   ConnectionLimiter::Registration registration{limiter_, plain.socket()};
-  if (!tls_) co_return co_await serve_requests(plain, registration);
+  const auto connection = open_connection_ ? open_connection_(plain.opened()) : nullptr;
+  if (!tls_) co_return co_await serve_requests(plain, registration, connection);
 
   // Under overload, clients give up while they queue, and connect again. Their handshakes would
   // keep the queue full for good.
@@ -233,12 +238,13 @@ asio::awaitable<void> HttpServer::serve_connection(tcp::socket socket) {
   const auto [error] =
       co_await secure.async_handshake(asio::ssl::stream_base::server, without_throwing);
   plain.note_handshake();
-  if (!error) co_await serve_requests(secure, registration);
+  if (!error) co_await serve_requests(secure, registration, connection);
 }
 
 template <typename Stream>
 asio::awaitable<void> HttpServer::serve_requests(Stream& stream,
-                                                 ConnectionLimiter::Registration& registration) {
+                                                 ConnectionLimiter::Registration& registration,
+                                                 std::shared_ptr<DatedConnection> connection) {
   boost::beast::flat_buffer buffer;
   for (bool keep_alive = true; keep_alive;) {
     http::request_parser<http::string_body> parser;
@@ -261,9 +267,10 @@ asio::awaitable<void> HttpServer::serve_requests(Stream& stream,
           get_lowest_layer(stream).arrival_of_request(buffer.size() > 0 || holds_bytes(stream));
       HttpRequest request = request_of(message, registration.address(), arrived);
       request.arrived_by = get_lowest_layer(stream).latest_arrival();
+      request.connection = connection;
       // A route may keep the check for longer than the connection lasts.
-      const auto connection = std::make_shared<Stream*>(&stream);
-      request.has_sender_left = [awaited = std::weak_ptr{connection},
+      const auto lasting = std::make_shared<Stream*>(&stream);
+      request.has_sender_left = [awaited = std::weak_ptr{lasting},
                                  watch = std::make_shared<os::SenderWatch>()] {
         const auto open = awaited.lock();
         if (!open || may_be_closing(**open)) return std::optional{true};
@@ -279,6 +286,8 @@ asio::awaitable<void> HttpServer::serve_requests(Stream& stream,
     registration.touch(response.caller);
 
     keep_alive = acceptor_.is_open() && !error && !response.events && message.keep_alive();
+    // A request that has come already may be a stop, so it is still served.
+    if (response.ends_connection && buffer.size() == 0 && !has_unread(stream)) keep_alive = false;
     const bool is_head = message.method() == http::verb::head;
     auto reply = message_of(response, keep_alive, is_head);
     get_lowest_layer(stream).expires_after(limits_.timeout);

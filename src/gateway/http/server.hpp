@@ -38,6 +38,9 @@ class HttpServer {
     on_too_large_ = std::move(listener);
   }
 
+  // Each request then names its connection; see link/dated_connection.hpp.
+  void tell_of_connections(OpenConnection open) { open_connection_ = std::move(open); }
+
   // Takes no more connections, and ends each that it has after its next response.
   void close() { acceptor_.close(); }
 
@@ -50,13 +53,15 @@ class HttpServer {
 
   Task<void> serve_connection(boost::asio::ip::tcp::socket socket);
   template <typename Stream>
-  Task<void> serve_requests(Stream& stream, ConnectionLimiter::Registration& registration);
+  Task<void> serve_requests(Stream& stream, ConnectionLimiter::Registration& registration,
+                            std::shared_ptr<DatedConnection> connection);
   Task<HttpResponse> answer(HttpRequest request);
 
   boost::asio::ip::tcp::acceptor acceptor_;
   std::optional<boost::asio::ssl::context> tls_;
   Handler handler_;
   std::function<void(const HttpRequest&)> on_too_large_;
+  OpenConnection open_connection_;
   HttpLimits limits_;
   ConnectionLimiter limiter_;
   std::size_t unanswered_ = 0;

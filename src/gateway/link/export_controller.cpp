@@ -234,6 +234,11 @@ std::optional<LimitOrder> ExportController::order_for(const ArrayView& array,
                     .given_in = present_generations(turbines)};
 }
 
+bool ExportController::has_order_since(LocalTime time, const ArrayView& array, LocalTime now) {
+  note_ordinal(highest_ordinal(turbines_at(array, now)), now);
+  return highest_since_ > time;
+}
+
 void ExportController::note_ordinal(ExportOrder ordinal, LocalTime at) {
   if (ordinal <= highest_) return;
   highest_ = ordinal;

@@ -86,6 +86,9 @@ class ExportController {
                                       std::optional<std::int64_t> ramp_w_s, LocalTime arrived,
                                       LocalTime now);
 
+  // Whether this gateway has learned of an order since then, from the ledger or from a unit.
+  bool has_order_since(LocalTime time, const ArrayView& array, LocalTime now);
+
   // Takes each order in the ledger, in any sequence. Until there is one, no turbine's cap is
   // raised.
   void add_order(const ArrayView& array, const LimitOrder& order, LocalTime now);

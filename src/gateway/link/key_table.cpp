@@ -75,8 +75,7 @@ const KeyClaim* KeyTable::claim(Hash key, Hash body, const Submission& submissio
     claim.start = std::min(claim.start, common_cycle(submission, cycles) + left);
   for (std::size_t position = 0; position < submission.turbines.size(); ++position) {
     const TurbineId turbine = submission.turbines[position];
-    const bool is_new = turbine >= shared_->decided.size();  // the array has grown since
-    claim.shared_until.push_back(is_new ? Cycle{} : shared_->decided[turbine]);
+    claim.shared_until.push_back(shared_until(turbine));
     claim.ids.push_back(ClaimId::of(cycles[turbine], last_number_));
     claim.generations.push_back(array_.newest(turbine).generation_id);
     claim.expiries.push_back(cycles[turbine] + left);
@@ -87,6 +86,12 @@ const KeyClaim* KeyTable::claim(Hash key, Hash body, const Submission& submissio
     if (!is_unheard(turbine)) continue;
     claim.unheard.push_back(turbine);
     if (!is_bare_stop(submission.change)) claim.expiries[position] = long_past;
+  }
+  const TurbineId arbiter = array_.numbers().in_service().front();
+  if (!is_bare_stop(submission.change) && submission.turbines != std::vector{arbiter}) {
+    const bool may_apply = !is_unheard(arbiter) && !is_in_doubt(arbiter);
+    claim.arbitration = {arbiter, may_apply ? cycles[arbiter] + left : long_past,
+                         shared_until(arbiter), ClaimId::of(cycles[arbiter], last_number_)};
   }
   claim.turbines = submission.turbines;
   claim.is_for_all = submission.is_for_all;
@@ -175,6 +180,26 @@ std::optional<Submission> KeyTable::labelled(Submission submission, Hash key) co
   return submission;
 }
 
+std::optional<Submission> KeyTable::arbitration(Hash key) const {
+  const KeyEntry* entry = find(key);
+  if (entry == nullptr || entry->is_shared || !entry->claim.arbitration) return std::nullopt;
+  const KeyClaim& claim = entry->claim;
+  const Arbitration& asked = *claim.arbitration;
+  const KeyCheck check{.gateway = claim.gateway,
+                       .alone = true,
+                       .shared_until = asked.shared_until,
+                       .claim = asked.id};
+  return Submission{
+      .turbines = {asked.turbine},
+      .label = RequestLabel{
+          .id = id_for(key, hash_of(claim.body)), .expiries = {asked.expiry}, .checks = {check}}};
+}
+
+// Zero if the unit had not been heard when this gateway last caught up, or has been added since.
+Cycle KeyTable::shared_until(TurbineId turbine) const {
+  return shared_ && turbine < shared_->decided.size() ? shared_->decided[turbine] : Cycle{};
+}
+
 // Or may have, at a unit that has yet to be heard. A generation that began before the claim has
 // lost none of its attempts, even if the claim's gateway had missed it.
 bool KeyTable::has_expiry_come_again(const KeyEntry& entry, std::size_t position) const {
@@ -260,10 +285,9 @@ bool KeyTable::has_lost_claim(TurbineId turbine, Cycle cycle, LocalTime now) con
            is_within(then, longest_apparent_age);
   };
   // If the unit was not heard before this gateway caught up, any use may be from before then.
-  const bool is_known = shared_ && turbine < shared_->decided.size();
-  const Cycle shared_until = is_known ? shared_->decided[turbine] : Cycle{};
+  const Cycle shared = shared_until(turbine);
   const auto is_due = [&](std::uint8_t gateway, Cycle used) {
-    return gateway == self_ || shared_until == Cycle{} || used <= shared_until;
+    return gateway == self_ || shared == Cycle{} || used <= shared;
   };
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     const std::optional<ReceivedReport>& received = array_.replica(turbine, index);
@@ -303,6 +327,11 @@ bool KeyTable::knows(TurbineId turbine, std::uint8_t gateway, ClaimId claim) con
 
 void KeyTable::note_reach(const KeyClaim& claim, LocalTime now) {
   for (const ClaimId id : claim.ids) known_since_.emplace(id, now);
+  if (const std::optional<Arbitration>& asked = claim.arbitration) {
+    known_since_.emplace(asked->id, now);
+    Cycle& reach = reach_[{asked->turbine, claim.gateway}];
+    reach = std::max(reach, asked->expiry);
+  }
   const std::vector<TurbineId>& turbines = claim.turbines;
   const std::int64_t reissued =
       claim.is_stop ? limits::longest_ride_through / array_.cycle_length() + 2 * lifetime_cycles
@@ -366,6 +395,13 @@ Submission with_unchecked_key(Submission stop, Hash key, Hash body) {
                 .checks = std::vector(count, KeyCheck{}),
                 .asks_first = true};
   return stop;
+}
+
+Submission only_asking(Submission labelled) {
+  for (Cycle& expiry : labelled.label.value().expiries) {
+    if (expiry != skip_turbine) expiry = long_past;
+  }
+  return labelled;
 }
 
 Result unchecked(const Submission& submission) {

@@ -16,6 +16,10 @@
 // gateway that has not read the ledger up to then. So two partitioned gateways never both apply a
 // key, and the second answers that the outcome is unknown.
 //
+// Two bodies under one key may name different turbines, whose units share nothing. So a gateway
+// that is alone first takes its claim to the *arbiter*, the unit of the lowest turbine in service,
+// as a change of nothing. Only a bare stop does without that.
+//
 // A claim that was made alone is on one disk, and may be lost with it. The unit's record then shows
 // a use that no claim explains, and no key is claimed for that turbine until the lost one's hour is
 // over. Nor is one sent to a unit whose record this gateway has never seen. Every gateway may lose
@@ -53,6 +57,16 @@ using ClaimReach = std::map<std::pair<TurbineId, std::uint8_t>, Cycle>;
 // By turbine and gateway, the newest claim that the unit has used.
 using UsedClaims = std::map<std::pair<TurbineId, std::uint8_t>, ClaimId>;
 
+// What a claim would send to the arbiter, if its gateway turns out to be alone.
+struct Arbitration {
+  TurbineId turbine = 0;
+  Cycle expiry;
+  Cycle shared_until;
+  ClaimId id;
+
+  friend bool operator==(const Arbitration&, const Arbitration&) = default;
+};
+
 struct KeyClaim {
   Hash key{};
   Hash body{};
@@ -66,6 +80,7 @@ struct KeyClaim {
   std::vector<TurbineId> unheard;         // those whose record of isolated uses had never been seen
   std::vector<ClaimId> ids;               // in the order of `turbines`. Earlier releases made none
   std::vector<GenerationId> generations;  // likewise: those in which the expiries were counted
+  std::optional<Arbitration> arbitration;  // none for a bare stop, or an order to the arbiter alone
 
   friend bool operator==(const KeyClaim&, const KeyClaim&) = default;
 };
@@ -112,6 +127,9 @@ class KeyTable {
   // has no claim, or has claims for different requests.
   [[nodiscard]] std::optional<Submission> labelled(Submission submission, Hash key) const;
 
+  // What must be saved before the key's order is sent. None if nothing need be.
+  [[nodiscard]] std::optional<Submission> arbitration(Hash key) const;
+
   // Weakens the result where the same key, sent under another gateway's label, could contradict it:
   // a refusal becomes unknown.
   void allow_for_competing_claims(Result& result, Hash key) const;
@@ -138,6 +156,7 @@ class KeyTable {
   };
 
   [[nodiscard]] const KeyEntry* find(Hash key) const;
+  [[nodiscard]] Cycle shared_until(TurbineId turbine) const;
   [[nodiscard]] bool is_unheard(TurbineId turbine) const;
   [[nodiscard]] bool has_lost_claim(TurbineId turbine, Cycle cycle, LocalTime now) const;
   [[nodiscard]] KeyUse reported_use(TurbineId turbine,
@@ -172,6 +191,10 @@ RequestId id_for(Hash key, Hash body);
 // For a bare stop whose key can be neither claimed nor checked. Its units are asked whether they
 // have made it, and it is made anew at those that do not say so.
 Submission with_unchecked_key(Submission stop, Hash key, Hash body);
+
+// For a labelled order that the arbiter has not admitted. It can no longer apply, and only asks its
+// units what became of any earlier attempt.
+Submission only_asking(Submission labelled);
 
 // The result for a key that can be neither claimed nor sent.
 Result unchecked(const Submission& submission);

@@ -162,6 +162,8 @@ struct Result {
   Cycle start;                          // the common start cycle, if there was one
   Change change;                        // as it was asked for
   std::optional<TrueTime> written;      // known to a client that made only one attempt
+  // The revision that its key's claim became, if that went to the arbiter; see key_table.hpp.
+  std::optional<std::pair<TurbineId, Revision>> claimed_at;
 
   [[nodiscard]] bool is_late(const TurbineResult& one) const {
     return start != Cycle{} && (one.start > start || one.is_far_behind);

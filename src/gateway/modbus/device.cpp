@@ -50,7 +50,8 @@ const char* reason_for(ExceptionCode refusal) {
 }  // namespace
 
 void Device::handle(const Frame& request, const std::string& from, LocalTime arrived, LocalTime now,
-                    const Reply& reply, const SenderCheck& has_sender_left) {
+                    const Reply& reply, const SenderCheck& has_sender_left,
+                    const std::shared_ptr<DatedConnection>& connection) {
   const auto decoded = codec_.decode(request);
   if (const auto* refusal = std::get_if<ExceptionCode>(&decoded)) {
     audit_refusal(request, from, *refusal);
@@ -58,8 +59,12 @@ void Device::handle(const Frame& request, const std::string& from, LocalTime arr
   }
   const auto& query = std::get<Query>(decoded);
   if (query.written.empty()) return reply(read(request, query, now));
-  write(request, query, {.from = from, .arrived = arrived, .has_sender_left = has_sender_left}, now,
-        reply);
+  write(request, query,
+        {.from = from,
+         .arrived = arrived,
+         .has_sender_left = has_sender_left,
+         .connection = connection},
+        now, reply);
 }
 
 void Device::advance(LocalTime now) {

@@ -35,7 +35,8 @@ class Device {
 
   // `request` is as long as its prefix says. It reached the socket no earlier than `arrived`.
   void handle(const Frame& request, const std::string& from, LocalTime arrived, LocalTime now,
-              const Reply& reply, const SenderCheck& has_sender_left = {});
+              const Reply& reply, const SenderCheck& has_sender_left = {},
+              const std::shared_ptr<DatedConnection>& connection = {});
 
   // Call often. It sends the stops that have waited long enough.
   void advance(LocalTime now);

@@ -90,6 +90,16 @@ Block blank_block() {
   return block;
 }
 
+// A register holds whole steps, and a bound may lie between two. Both of those then stand for the
+// bound, so that a value which was read can be written back, and a limit can be lifted.
+std::optional<std::int32_t> within(std::int32_t steps, std::int32_t step, std::int32_t least,
+                                   std::int32_t most) {
+  const std::int32_t value = steps * step;
+  if (std::abs(value - most) < step) return most;
+  if (std::abs(value - least) < step) return least;
+  return least <= value && value <= most ? std::optional{value} : std::nullopt;
+}
+
 }  // namespace
 
 std::optional<RegisterRef> place_of(std::uint8_t unit, std::size_t address, TurbineId turbines) {
@@ -190,16 +200,15 @@ std::optional<Change> change_of(const RegisterRef& first, std::span<const std::u
   for (std::size_t offset = first.offset; const std::int32_t value : values) {
     bool fits = false;
     if (offset == at::power_limit) {
+      const auto of_array_w = static_cast<std::int32_t>(
+          (std::int64_t{value} * ratings.power_w + array_limit_steps - 1) / array_limit_steps);
       change.power_limit_w =
-          first.owner ? value * power_step_w
-                      : static_cast<std::int32_t>(
-                            (std::int64_t{value} * ratings.power_w + array_limit_steps - 1) /
-                            array_limit_steps);
-      fits = change.power_limit_w <= ratings.power_w;
+          first.owner ? within(value, power_step_w, 0, ratings.power_w) : of_array_w;
+      fits = first.owner ? change.power_limit_w.has_value() : value <= array_limit_steps;
     } else if (offset == at::speed_limit) {
-      change.speed_limit_urad_s = value * speed_step_urad_s;
-      fits = change.speed_limit_urad_s >= ratings.lowest_speed_urad_s &&
-             change.speed_limit_urad_s <= ratings.speed_urad_s;
+      change.speed_limit_urad_s =
+          within(value, speed_step_urad_s, ratings.lowest_speed_urad_s, ratings.speed_urad_s);
+      fits = change.speed_limit_urad_s.has_value();
     } else if (offset == at::run) {
       change.run = value == 1;
       fits = value <= 1;

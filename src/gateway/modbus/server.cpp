@@ -12,6 +12,7 @@
 
 #include "gateway/http/connection_limiter.hpp"
 #include "gateway/http/event_loop.hpp"
+#include "gateway/link/dated_connection.hpp"
 #include "os/sender_watch.hpp"
 #include "os/tcp_arrival.hpp"
 
@@ -62,6 +63,8 @@ struct Server::Connection {
     if (is_between_requests && socket.is_open()) arrival.note_if_quiet(socket.native_handle());
   }
 
+  [[nodiscard]] bool is_outdated() const { return dated && dated->is_outdated(); }
+
   void close() {
     error_code ignored;
     socket.close(ignored);
@@ -72,6 +75,7 @@ struct Server::Connection {
   std::string from;
   os::TcpArrival arrival{socket.native_handle()};
   asio::steady_timer changed{socket.get_executor(), Clock::time_point::max()};
+  std::shared_ptr<DatedConnection> dated;
   RequestOrder requests;
   std::deque<Frame> replies;
   std::size_t unanswered = 0;
@@ -106,6 +110,7 @@ asio::awaitable<void> Server::accept() {
     socket.set_option(tcp::no_delay{true}, error);
     const auto link = std::make_shared<Connection>(std::move(socket));
     link->from = link->socket.remote_endpoint(error).address().to_string();
+    if (open_connection_) link->dated = open_connection_(local(link->arrival.opened()));
     connections_[link] = {false, Clock::now()};
     co_spawn(acceptor_.get_executor(), read_requests(link), asio::detached);
     co_spawn(acceptor_.get_executor(), serve_requests(link), asio::detached);
@@ -147,7 +152,7 @@ asio::awaitable<void> Server::read_requests(Link link) {
     link->requests.add(
         {.frame = std::move(request), .scope = scope, .arrived = arrived, .read = Clock::now()});
     link->changed.cancel();
-  } while (acceptor_.is_open());
+  } while (acceptor_.is_open() && !link->is_outdated());
   link->has_read_all = true;
   link->changed.cancel();
 }
@@ -167,7 +172,8 @@ asio::awaitable<void> Server::serve_requests(Link link) {
     --unanswered_;
     --link->unanswered;
     link->changed.cancel();
-    if (error || (!acceptor_.is_open() && link->unanswered == 0)) link->close();
+    const bool is_ending = !acceptor_.is_open() || link->is_outdated();
+    if (error || (is_ending && link->unanswered == 0)) link->close();
   }
   connections_.erase(link);
 }
@@ -186,7 +192,7 @@ void Server::start_due_requests(const Link& link) {
       const auto has_left = [link, watch = std::make_shared<os::SenderWatch>()] {
         return watch->has_left(link->socket.native_handle());
       };
-      handler_(due->frame, {link->from, has_left}, due->arrived, reply);
+      handler_(due->frame, {link->from, has_left, link->dated}, due->arrived, reply);
     }
   }
 }

@@ -17,6 +17,7 @@ class Server {
   struct Master {
     std::string address;
     SenderCheck has_left;
+    std::shared_ptr<DatedConnection> connection;
   };
   using Handler =
       std::function<void(const Frame&, const Master&, LocalTime arrived, const Device::Reply&)>;
@@ -31,6 +32,9 @@ class Server {
          Handler handler, ScopeOf scope_of, Refused refused = {});
 
   [[nodiscard]] std::uint16_t port() const { return acceptor_.local_endpoint().port(); }
+
+  // Each Master then names its connection; see link/dated_connection.hpp.
+  void tell_of_connections(OpenConnection open) { open_connection_ = std::move(open); }
 
   // Takes no more connections, and ends each that it has once its next requests are answered.
   void close() { acceptor_.close(); }
@@ -60,6 +64,7 @@ class Server {
   Handler handler_;
   ScopeOf scope_of_;
   Refused refused_;
+  OpenConnection open_connection_;
   Codec codec_;
   std::map<Link, LastHeard> connections_;
   Clock::time_point next_turn_;

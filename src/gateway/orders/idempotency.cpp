@@ -43,6 +43,10 @@ Json json_of(const KeyClaim& claim) {
             {"stop", claim.is_stop},      {"turbines", Json::array()}};
   if (!claim.unheard.empty()) body["unheard"] = claim.unheard;
   if (!claim.generations.empty()) body["generations"] = claim.generations;
+  if (const std::optional<Arbitration>& asked = claim.arbitration) {
+    body["arbitration"] = {asked->turbine, asked->expiry.value, asked->shared_until.value,
+                           asked->id.value};
+  }
   for (const ClaimId id : claim.ids) body["ids"].push_back(id.value);
   for (std::size_t position = 0; position < claim.expiries.size(); ++position) {
     body["turbines"].push_back(
@@ -58,6 +62,8 @@ KeyClaim claim_from(const Json& body) {
   claim.is_stop = body.at("stop");
   claim.unheard = body.value("unheard", claim.unheard);
   claim.generations = body.value("generations", claim.generations);
+  if (const auto asked = body.find("arbitration"); asked != body.end())
+    claim.arbitration = {asked->at(0), {asked->at(1)}, {asked->at(2)}, {asked->at(3)}};
   for (const std::uint64_t id : body.value("ids", Json::array())) claim.ids.push_back({id});
   for (std::size_t position = 0; position < claim.turbines.size(); ++position) {
     const Json& turbine = body.at("turbines").at(position);
@@ -244,7 +250,7 @@ void Idempotency::submit(const KeyedCall& call, const Submission& submission, co
   if (claim == nullptr) return send_unchecked(call, submission, done);
   const bool is_urgent = is_bare_stop(submission.change);
   const Duration timeout = is_urgent ? stops_claim_timeout : claim_timeout;
-  const auto proceed = [=, this] { send(call, submission, done); };
+  const auto proceed = [=, this] { arbitrate(call, submission, done); };
   const auto listen = [=, this](LedgerReceipt receipt) {
     if (receipt.copies == 0 && !is_urgent) return send_unchecked(call, submission, done);
     if (!receipt.everywhere || keys_.is_shared(call.key)) return proceed();
@@ -254,13 +260,34 @@ void Idempotency::submit(const KeyedCall& call, const Submission& submission, co
   ledger_.append("claim", json_of(*claim), key_lifetime, listen, timeout);
 }
 
-void Idempotency::send(const KeyedCall& call, const Submission& submission, const Done& done) {
+void Idempotency::arbitrate(const KeyedCall& call, const Submission& submission, const Done& done) {
+  const std::optional<Submission> asked = keys_.arbitration(call.key);
+  if (!asked) return send(call, submission, /*is_admitted=*/true, done);
+  dispatcher_.submit(*asked, [=, this](const Result& verdict) {
+    const TurbineResult arbiter = verdict.turbines.front();
+    const bool is_admitted =
+        arbiter.outcome == RequestOutcome::saved || arbiter.reason == Reason::unwitnessed;
+    send(call, submission, is_admitted, [=](Result result) {
+      if (is_admitted) result.claimed_at = {arbiter.turbine, arbiter.revision};
+      done(std::move(result));
+    });
+  });
+}
+
+void Idempotency::send(const KeyedCall& call, const Submission& submission, bool is_admitted,
+                       const Done& done) {
   std::optional<Submission> labelled = keys_.labelled(submission, call.key);
   if (!labelled) return send_unchecked(call, submission, done);
+  if (!is_admitted) labelled = only_asking(std::move(*labelled));
   if (labelled->label && unchecked_stops_.contains(call.key)) {
     labelled->label->asks_first = is_bare_stop(submission.change);
   }
-  dispatcher_.submit(*labelled, [this, call, submission, done](Result result) {
+  dispatcher_.submit(*labelled, [this, call, submission, is_admitted, done](Result result) {
+    for (TurbineResult& one : result.turbines) {
+      if (is_admitted || one.outcome == RequestOutcome::saved || one.reason == Reason::out_of_range)
+        continue;
+      one = {.turbine = one.turbine, .reason = Reason::key_unchecked};
+    }
     keys_.allow_for_competing_claims(result, call.key);
     keys_.allow_for_lost_claims(result, submission, loop_.now());
     warn_of_earlier_attempt(call, result);

@@ -1,5 +1,7 @@
 #include "gateway/orders/routes.hpp"
 
+#include <fmt/format.h>
+
 #include "core/unit/interlock.hpp"
 #include "core/unit/setpoint_state.hpp"
 #include "gateway/orders/audited_order.hpp"
@@ -63,6 +65,38 @@ Respond blaming_disk(const Respond& respond) {
   };
 }
 
+// Whether nothing in the order shows its age, or keeps it from undoing what was ordered later.
+bool is_undated(const Submission& order) {
+  if (order.label || !order.seen.empty() || is_bare_stop(order.change)) return false;
+  Change values = order.change;
+  values.run.reset();
+  values.release_stop.reset();
+  return values != Change{} || order.known_stops.empty();
+}
+
+enum class Dating : std::uint8_t { fresh, conditional, too_old };
+
+// Every gateway must send the same request under a key, so a keyed order cannot be given a
+// condition for its unit. This gateway checks it instead.
+Dating date_by_connection(Submission& order, const Call& call, bool is_keyed,
+                          const ArrayView& array) {
+  const DatedConnection* connection = call.request.connection.get();
+  if (!call.is_proxied) {
+    if (connection == nullptr || !connection->is_old(call.now)) return Dating::fresh;
+    if (!is_keyed) {
+      connection->add_condition(order);
+      return Dating::conditional;
+    }
+    if (connection->finds_unchanged(order.turbines, array, call.now)) return Dating::fresh;
+  }
+  if (is_stop(order.change)) {
+    order.deadline.has_sender_left = [] { return true; };  // so the stop is made without its limits
+    return Dating::fresh;
+  }
+  refuse_if_proxied(call, "an id and an expires_cycle, or an if_revision");
+  return Dating::too_old;
+}
+
 Json versioned_json(const VersionedSetpoints& versioned) {
   const Version version = versioned.version;
   Json values{{"formation", version.generation.value}, {"revision", version.revision.value}};
@@ -115,6 +149,10 @@ AuditResult audit_result_of(const Result& result) {
   if (!saved.empty() && saved.size() < result.turbines.size()) {
     audit_result.detail += "; saved at " + Json(saved).dump();
   }
+  if (const auto& claim = result.claimed_at) {
+    audit_result.detail += fmt::format("; its key was claimed at turbine {}, as revision {}",
+                                       claim->first, claim->second.value);
+  }
   audit_result.before = shortened(before);
   // A list of nulls replaces the event's guess, whereas a bare null would leave the guess in place.
   if (!saved.empty() && audit_result.before.is_null()) audit_result.before = before;
@@ -152,6 +190,7 @@ OrderRoutes::OrderRoutes(Router& router, Gateway& gateway, EventLoop& loop, Ledg
 }
 
 void OrderRoutes::advance() {
+  revisions_.advance(loop_.now());
   idempotency_.advance();
   dispatcher_.advance();
   for (const auto& check : std::exchange(unchecked_restarts_, {})) check();
@@ -216,6 +255,19 @@ void OrderRoutes::post_order(const std::string& action, Submission submission, c
     const RequestOutcome outcome = keyed ? RequestOutcome::unknown : RequestOutcome::refused;
     return answer(respond, unsent(submission, outcome, Reason::busy));
   }
+  Dating dating = Dating::fresh;
+  if (is_new && is_undated(submission)) {
+    dating = date_by_connection(submission, call, keyed.has_value(), gateway_.view());
+    respond = ending_connection(respond);
+  }
+  if (dating == Dating::too_old) {
+    Result result = unsent(submission, RequestOutcome::unknown, Reason::expired);
+    for (TurbineResult& one : result.turbines) one.detail = changed_since_opening;
+    return answer(respond, result);
+  }
+  const NoteResult note = [connection = call.request.connection, dating](Result& result) {
+    if (connection) connection->note(result, dating == Dating::conditional);
+  };
   // Over Modbus, which names its own caller, a stop may be queued behind this order's answer.
   const bool may_await_disk = !call.request.caller;
   audit_order(call, loop_, audit_event_of(action, submission, gateway_.view(), call.now),
@@ -223,13 +275,13 @@ void OrderRoutes::post_order(const std::string& action, Submission submission, c
               [=, this, begun = call.now](const Submission& order, const auto& conclude) {
                 const std::int64_t waited = (loop_.now() - begun) / gateway_.view().cycle_length();
                 const bool is_held_up = order.label && waited > lifetime_cycles / 3;
-                carry_out(order, keyed, may_await_disk,
+                carry_out(order, keyed, may_await_disk, note,
                           is_held_up ? blaming_disk(respond) : respond, conclude);
               });
 }
 
 void OrderRoutes::carry_out(const Submission& submission, const std::optional<KeyedCall>& keyed,
-                            bool may_await_disk, const Respond& respond,
+                            bool may_await_disk, const NoteResult& note, const Respond& respond,
                             const AuditLog::Conclude& conclude) {
   const auto finish = [=, stops = is_stop(submission.change)](AuditResult audited,
                                                               std::function<void()> reply) {
@@ -240,7 +292,8 @@ void OrderRoutes::carry_out(const Submission& submission, const std::optional<Ke
     }
     conclude(audited);
   };
-  const auto done = [=, this](const Result& result) {
+  const auto done = [=, this](Result result) {
+    note(result);
     if (keyed) gateway_.note_replayed(result);  // another gateway may have got a part of it
     finish(audit_result_of(result), [this, respond, result] { answer(respond, result); });
   };

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "gateway/http/router.hpp"
+#include "gateway/link/dated_connection.hpp"
 #include "gateway/orders/idempotency.hpp"
 
 namespace tidal::gateway {
@@ -34,18 +35,24 @@ class OrderRoutes {
   [[nodiscard]] const OutcomeCounts& outcomes() const { return outcomes_; }
   [[nodiscard]] Dispatcher& dispatcher() { return dispatcher_; }
 
+  [[nodiscard]] std::shared_ptr<DatedConnection> open_connection(LocalTime opened) const {
+    return revisions_.open(opened);
+  }
+
   // `confirm` is told who forced which unit, and which gateways are left out.
   using ColdStartHook = std::function<void(AuditEvent by, TurbineId, GatewaySet)>;
   void after_forced_cold_start(ColdStartHook confirm) { confirm_cold_start_ = std::move(confirm); }
 
  private:
   using Parse = std::function<Submission(std::string_view body, const TurbineNumbers&)>;
+  using NoteResult = std::function<void(Result&)>;
 
   [[nodiscard]] Submission submission_in(const Call& call, const Parse& parse) const;
   std::optional<Submission> part_to_take(const Submission& order, const Call& call);
   void post_order(const std::string& action, Submission submission, const Call& call);
   void carry_out(const Submission& submission, const std::optional<KeyedCall>& keyed,
-                 bool may_await_disk, const Respond& respond, const AuditLog::Conclude& conclude);
+                 bool may_await_disk, const NoteResult& note, const Respond& respond,
+                 const AuditLog::Conclude& conclude);
   void check_skipped(Result result, std::optional<StopCause> cause, LocalTime since,
                      const Dispatcher::Done& done);
   void answer(const Respond& respond, const Result& result);
@@ -55,6 +62,7 @@ class OrderRoutes {
   const EventLoop& loop_;
   Dispatcher dispatcher_;
   Idempotency idempotency_;
+  RevisionHistory revisions_{gateway_.view()};
   std::vector<std::function<void()>> unchecked_restarts_;
   OutcomeCounts outcomes_{};
   ColdStartHook confirm_cold_start_;

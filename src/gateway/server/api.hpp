@@ -47,6 +47,10 @@ class Api {
 
   void handle(const HttpRequest& request, const Respond& respond);
 
+  [[nodiscard]] std::shared_ptr<DatedConnection> open_connection(LocalTime opened) const {
+    return order_routes_.open_connection(opened);
+  }
+
   // A Modbus write that became no call.
   void record_refusal(const AuditEvent& event, const std::string& why) {
     router_.record_refusal(event, why);

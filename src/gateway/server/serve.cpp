@@ -79,6 +79,7 @@ class GatewayServer : public EventLoop {
     port_.links().limit_envelopes(576 - 28);
     server_.tell_of_too_large(
         [this](const HttpRequest& request) { api_.handle(request, [](const HttpResponse&) {}); });
+    server_.tell_of_connections(std::bind_front(&Api::open_connection, &api_));
     serve_modbus(args.schedule.config.gateways.at(args.index).modbus);
     probe_idle_hosts(args);
   }
@@ -121,10 +122,12 @@ class GatewayServer : public EventLoop {
     modbus_.emplace(
         io_, config.address, config.port,
         [this](const auto& request, const auto& master, LocalTime arrived, const auto& reply) {
-          device_->handle(request, master.address, arrived, now(), reply, master.has_left);
+          device_->handle(request, master.address, arrived, now(), reply, master.has_left,
+                          master.connection);
         },
         std::bind_front(&modbus::Device::scope_of, &*device_),
         std::bind_front(&modbus::Device::audit_refusal, &*device_));
+    modbus_->tell_of_connections(std::bind_front(&Api::open_connection, &api_));
   }
 
   // An order may follow a stop at once, so read the report of that stop now and not at the next

@@ -55,6 +55,12 @@ def results(call):
     return call["answer"].get("results", [])
 
 
+def is_plain_order(path, body):
+    """On an older connection, it would be refused after another client's change."""
+    orders = "/setpoints", "/curtail", "/parameters", "/restart", "/export-limit"
+    return path in orders and isinstance(body, dict) and not {"id", "if_revision", "if_order"} & set(body)
+
+
 def outcome(call):
     return next((one["outcome"] for one in results(call)), call["answer"].get("outcome", "unknown"))
 
@@ -295,7 +301,7 @@ class AsyncSite(Site):
         writer = None
         try:
             async with asyncio.timeout(PATIENCE_S):
-                reader, writer = await self._connection(gateway)
+                reader, writer = await self._connection(gateway, is_plain_order(path, body))
                 writer.write(head.encode() + b"\r\n" + content)
                 call["wrote"] = now()
                 first, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().lower().split("\r\n")
@@ -313,8 +319,8 @@ class AsyncSite(Site):
         call["got"] = now()
         return call
 
-    async def _connection(self, gateway):
-        while self._idle[gateway]:
+    async def _connection(self, gateway, must_be_new=False):
+        while self._idle[gateway] and not must_be_new:
             reader, writer, since = self._idle[gateway].pop(0)
             if now() - since < 3 and not reader.at_eof() and not writer.is_closing():
                 return reader, writer
