@@ -32,7 +32,7 @@ RESULTS = --output-junit $(CURDIR)/build/$@.xml --test-output-size-passed 100000
 QUICK_STEPS = test-format test-journal test-links test-console lint test-layers
 
 .PHONY: programs run test suite deb bench fuzz format tidy lint clean configure everything sanitized
-.PHONY: rosco last-release pin-formats screenshots packages test-packages deb-packages bench-packages
+.PHONY: rosco openfast last-release pin-formats screenshots packages test-packages deb-packages bench-packages
 .PHONY: test-quick test-format test-journal test-links test-console test-layers test-units test-mutants
 .PHONY: fuzzers test-sanitized test-fuzz test-builds test-deploy test-open-bugs test-realtime
 
@@ -115,6 +115,9 @@ packages:
 rosco:
 	@scripts/install-rosco
 
+openfast: rosco
+	@scripts/install-openfast
+
 test-packages deb-packages bench-packages:
 	@scripts/install-packages $(@:-packages=)
 
@@ -136,7 +139,7 @@ test-console: console/node_modules
 test-layers: everything
 	@$(STEP) scripts/check-layers build
 
-test-units: everything rosco
+test-units: everything openfast
 	@$(STEP) ctest --preset release $(RESULTS) $(if $(LEAVE_OUT),--label-exclude '$(LEAVE_OUT)')
 
 test-mutants: everything

@@ -74,6 +74,9 @@ tidal_library(check lab/check tidal_migration tidal_hosted_law)
 tidal_library(report lab/report tidal_check)
 tidal_embed(report lab/report/page.html lab/report/page.js)
 tidal_library(sim lab/sim tidal_scenario tidal_check tidal_gateway_server)
+tidal_library(openfast lab/openfast tidal_record tidal_os)
+add_subdirectory(lab/openfast/bridge)
+add_dependencies(tidal_openfast tidal-openfast-bridge)
 tidal_library(drill lab/drill tidal_scenario tidal_supervisor tidal_client)
 
 # ---- The programs ----

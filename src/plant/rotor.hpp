@@ -5,6 +5,7 @@
 #include "core/base/time.hpp"
 #include "core/control/arithmetic.hpp"
 #include "core/sensors/rotor_physics.hpp"
+#include "plant/pitch_drive.hpp"
 
 namespace tidal {
 
@@ -20,9 +21,9 @@ class Rotor {
 
   // One Euler step, of at most `longest_step`.
   void advance(double step_s, double flow_m_s) {
-    pitch_deg_ = approach(pitch_deg_, demand_.pitch_deg, ratings_.pitch_rate_deg_s * step_s);
+    drive_.advance(step_s, demand_.pitch_deg, ratings_);
     const double brake_torque_nm = 2 * ratings_.torque_nm * ratings_.load_factor();
-    const double net_nm = water_torque_nm(ratings_, flow_m_s, speed_rad_s_, pitch_deg_) -
+    const double net_nm = water_torque_nm(ratings_, flow_m_s, speed_rad_s_, pitch_deg()) -
                           demand_.torque_nm * ratings_.load_factor() -
                           (demand_.brake ? brake_torque_nm : 0);
     // Generator and brake can stop the rotor, but not turn it backwards.
@@ -33,7 +34,7 @@ class Rotor {
 
   [[nodiscard]] const Ratings& ratings() const { return ratings_; }
   [[nodiscard]] double speed_rad_s() const { return speed_rad_s_; }
-  [[nodiscard]] double pitch_deg() const { return pitch_deg_; }
+  [[nodiscard]] double pitch_deg() const { return drive_.pitch_deg(); }
   [[nodiscard]] double torque_nm() const { return demand_.torque_nm; }
   [[nodiscard]] double power_w() const {
     return ratings_.watts_per_torque_and_speed() * torque_nm() * speed_rad_s_;
@@ -43,7 +44,7 @@ class Rotor {
   Ratings ratings_;
   Demand demand_;
   double speed_rad_s_ = 0;
-  double pitch_deg_ = Ratings::feathered_deg;
+  PitchDrive drive_;
 };
 
 }  // namespace tidal

@@ -28,5 +28,5 @@ add_dependencies(tidal tidal_commit)
 
 foreach(target tidal tidal_cli_for_lint)
   target_link_libraries(${target} PRIVATE CLI11::CLI11 tidal_client tidal_status_pages
-                        tidal_cli_input tidal_drill tidal_migration_folders tidal_report tidal_sim tidal_hosted_law)
+                        tidal_cli_input tidal_drill tidal_migration_folders tidal_openfast tidal_report tidal_sim tidal_hosted_law)
 endforeach()

@@ -9,6 +9,7 @@
 #include "apps/cli/commands.hpp"
 #include "apps/cli/gateway_flags.hpp"
 #include "apps/cli/libraries.hpp"
+#include "apps/cli/openfast.hpp"
 #include "client/terminal.hpp"
 #include "client/upgrade.hpp"
 #include "config/config.hpp"
@@ -368,6 +369,11 @@ void add_law_command(CLI::App& app) {
       *law->add_subcommand("test", "Try a law on the simulated rotor, beside the one in service")
            ->footer("Example: tidal law test storm_control --dir run\n\n"
                     "It asks an array only if one is named. Exits with 1 if the law is refused."));
+  add_law_openfast(
+      *law->add_subcommand("openfast", "Try a law on a rotor that NREL's OpenFAST simulates")
+           ->footer("Example: tidal law openfast pitch_and_brake\n\n"
+                    "It needs a checkout, and `make openfast`. Exits with 1 if the turbine trips "
+                    "or a figure is missed."));
   add_law_rollout(
       *law->add_subcommand("rollout", "Switch running turbines to a law, or back, as an engineer")
            ->footer("Example: tidal law rollout storm_control --all"));

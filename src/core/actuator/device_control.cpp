@@ -27,7 +27,6 @@ void DeviceControl::observe(DeviceValues values) {
                      if_good(standard_input::pitch, sensors_.pitch_mdeg / 1e3),
                      instruments_.alarm().has_value(),
                      power_w_ > rated.watts_per_torque_and_speed() * torque_nm * turning_rad_s});
-  trim_.observe(if_good(standard_input::pitch, sensors_.pitch_mdeg / 1e3));
   bring_speed_up_to_date();
 }
 
@@ -63,9 +62,7 @@ std::optional<OutputCounts> DeviceControl::advance(Duration cycle, const Demand&
   const Demand allowed = instruments_.restrained(must_wait ? Demand{} : demand);
   const bool passes = handover_.passes(allowed);
   is_running_ = passes && !allowed.brake;
-  if (passes)
-    return trim_.apply(instruments_.advance(cycle, allowed), instruments_.signals(), cycle);
-  trim_.skip();
+  if (passes) return instruments_.advance(cycle, allowed);
   // No sensor is to be blamed for a demand that the device never got, or for this program's pause.
   instruments_.advance(handover_.is_after_pause() ? 0ns : cycle, Demand{});
   return std::nullopt;

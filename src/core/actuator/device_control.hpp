@@ -4,7 +4,6 @@
 #pragma once
 
 #include "core/actuator/handover.hpp"
-#include "core/actuator/pitch_trim.hpp"
 #include "core/sensors/instruments.hpp"
 
 namespace tidal {
@@ -39,7 +38,6 @@ class DeviceControl {
 
   Instruments instruments_;
   Handover handover_;
-  PitchTrim trim_{instruments_.signals()};
   Sensors sensors_;
   bool is_running_ = false;         // the device was last told to release its brake
   std::optional<Duration> paused_;  // the time beyond one cycle since the last wake

@@ -7,10 +7,11 @@
 //   well below the target   fine pitch, and the torque that holds the best tip-speed ratio
 //   just below it           torque rises steeply, to as much as the power ceiling allows
 //   at the target           that torque, while a PI loop on pitch holds the speed
-//   above rated speed       more torque, whatever the ceiling, until pitch has caught up
+//   near the trip           more torque, whatever the ceiling, until pitch has caught up
 //
 // New limits from operators are ramped no faster than pitch can follow, so the last region is rare.
 #include "core/control/arithmetic.hpp"
+#include "core/control/pitch_loop.hpp"
 #include "core/control/power_surplus.hpp"
 #include "core/control/protection.hpp"
 #include "core/control/shipped_laws.hpp"
@@ -19,9 +20,7 @@ namespace tidal {
 namespace {
 
 struct TunedValues {
-  double proportional_gain;
-  double integral_gain_per_s;
-  double gain_halving_deg;
+  PitchGains gains;
   double power_ramp_w_s;
   double speed_ramp_rad_s2;
   double cut_in_m_s;
@@ -32,7 +31,7 @@ TunedValues tuned_values(const Tuning& tuning) {
   const auto at = [&](std::size_t index) -> double {
     return shipped_parameters[index].or_default(tuning[index]);
   };
-  return {at(0), at(1), at(2), at(3) * 1e3, at(4) / 1e3, at(5) / 1e3, at(6) / 1e3};
+  return {{at(0), at(1), at(2)}, at(3) * 1e3, at(4) / 1e3, at(5) / 1e3, at(6) / 1e3};
 }
 
 // Whatever the tuned ramp, power above an export cap is shed at the fastest that may be tuned.
@@ -40,15 +39,19 @@ constexpr double shedding_w_s = shipped_parameters[3].maximum * 1e3;
 
 constexpr double torque_rate_nm_s = 40'000;  // for the reference model; scaled by rated torque
 
-// Torque is flat within this share of the target speed, and steep on either side.
+// Torque is flat down to this share below the target speed, and steep below that.
 constexpr double speed_band = 0.04;
 constexpr double steep_rad_s = 0.1;  // from no torque to rated
 
-// Another law may hand over a rotor that it held this much above rated speed, in thousandths.
-constexpr int most_inherited_speed = 80;
+// Above this share of rated speed the generator helps, with up to its peak torque at the trip.
+constexpr double guarded_speed = 1.13;
 
-// Anti-windup: the pitch demand is never further than this from the measured pitch.
-constexpr double pitch_lead_deg = 1;
+// A limiter's target is this share of rated speed. With less room to the trip, it looks further ahead.
+constexpr double limiters_speed = 1.04;
+constexpr double limiters_foresight = 1.3;
+
+// Anti-windup: a demand that is this much finer than the blades, beyond their lag, waits for them.
+constexpr double waiting_deg = 6;
 constexpr double end_stop_deg = 5;  // how far short of feather real blades may stop
 
 constexpr double connecting_speed_rad_s = 0.25;
@@ -59,18 +62,16 @@ constexpr double flow_hysteresis = 0.1;
 constexpr Duration longest_step = 100ms;
 
 struct PitchLawState {
-  double pitch_deg;  // the last demand, which is also the PI loop's integrator
-  double torque_nm;
-  double speed_rad_s;  // the last usable reading
+  PitchLoop pitch;
+  double torque_nm;  // the last demand
   double target_speed_rad_s;
   double power_ceiling_w;
   double mean_flow_m_s;
-  Protection protection;
   Mode mode;
   // These flags are bytes because memory may hold any bits, and most are not valid in a bool.
   std::uint8_t initialized;  // zero in blank memory
   std::uint8_t flow_is_workable;
-  std::uint8_t inherited_speed;  // above rated, in thousandths; see bear_inherited_speed
+  std::uint8_t has_yielded;  // as a limiter, to the other law's pitch
   PowerSurplus surplus;
   std::array<std::uint8_t, 2> unused;  // so that there is no padding
 };
@@ -87,9 +88,14 @@ struct StepInput {
   double export_cap_w;
   double speed_limit_rad_s;
   double step_s;
+  double headroom = 1;  // the factor by which the pitch loop's target is above the speed limit
   TunedValues tuned;
   Ratings rated;
 };
+
+double step_in_s(const LawInput& input) {
+  return in_s(std::clamp(input.elapsed, 0ns, longest_step));
+}
 
 StepInput step_input(const LawInput& input) {
   const Sensors& sensors = input.sensors;
@@ -107,7 +113,7 @@ StepInput step_input(const LawInput& input) {
       .export_cap_w =
           std::clamp<double>(input.export_cap_w.value_or(rated.power_w), 0, rated.power_w),
       .speed_limit_rad_s = speed_limit_urad_s / 1e6,
-      .step_s = in_s(std::clamp(input.elapsed, 0ns, longest_step)),
+      .step_s = step_in_s(input),
       .tuned = tuned_values(setpoints.tuning),
       .rated = rated,
   };
@@ -119,30 +125,29 @@ StepInput step_input(const LawInput& input) {
 PitchLawState load_state(const LawMemory& memory, const Ratings& rated) {
   const auto state = load<PitchLawState>(memory);
   const bool valid = state.initialized == 1 && state.mode <= Mode::last &&
-                     is_between(state.pitch_deg, 0, Ratings::feathered_deg) &&
+                     state.pitch.is_valid() &&
                      is_between(state.torque_nm, 0, rated.peak_torque_nm()) &&
-                     is_between(state.speed_rad_s, 0, 10) &&
                      is_between(state.target_speed_rad_s, 0, rated.speed_rad_s()) &&
                      is_between(state.power_ceiling_w, 0, rated.power_w) &&
                      is_between(state.mean_flow_m_s, 0, 10);
   return valid ? state
-               : PitchLawState{.pitch_deg = Ratings::feathered_deg, .protection = state.protection};
+               : PitchLawState{.pitch = {.aim_deg = Ratings::feathered_deg}};
 }
 
 // Bumpless transfer after a safe stop or a loss of memory: continues from the measured values.
 void track_sensors(PitchLawState& state, const StepInput& now) {
-  state.pitch_deg = now.pitch_deg;
+  state.pitch = {now.pitch_deg, 0, now.speed_rad_s};
   state.torque_nm = now.torque_nm;
-  state.speed_rad_s = now.speed_rad_s;
   state.target_speed_rad_s =
       std::clamp(now.speed_rad_s, now.speed_limit_rad_s, now.rated.speed_rad_s());
-  state.power_ceiling_w = now.power_w;
+  const double shaft_w = state.surplus.power_w(now.torque_nm, now.speed_rad_s, now.rated);
+  state.power_ceiling_w = std::clamp<double>(shaft_w, now.power_w, now.rated.power_w);
 }
 
 // Bumpless transfer from another law. That law decided from the mean flow whether to run, and a
 // gust or a lull at the moment of the switch must not reverse the decision.
 void continue_from(const Actuation& last, PitchLawState& state, const StepInput& now) {
-  state.pitch_deg = last.pitch_mdeg / 1e3;
+  state.pitch.continue_from(last.pitch_mdeg / 1e3);
   state.torque_nm = last.torque_nm;
   state.mode = last.mode;
   const bool running = last.mode == Mode::starting || last.mode == Mode::generating;
@@ -152,16 +157,6 @@ void continue_from(const Actuation& last, PitchLawState& state, const StepInput&
   state.flow_is_workable = running ? 1 : 0;
   state.mean_flow_m_s =
       running ? std::clamp(now.flow_m_s, now.tuned.cut_in_m_s, safe_m_s) : idle_m_s;
-}
-
-// To slow such a rotor with the generator would break every limit on power. So pitch slows it, and
-// meanwhile the speed at which more torque sets in follows it down.
-void bear_inherited_speed(PitchLawState& state, const LawInput& input, const StepInput& now) {
-  if (input.format < 13) return;
-  const int before = input.handover ? most_inherited_speed : state.inherited_speed;
-  const int excess = rounded(1e3 * (now.speed_rad_s / now.rated.speed_rad_s() - 1));
-  state.inherited_speed =
-      static_cast<std::uint8_t>(std::clamp(excess, 0, std::min(before, most_inherited_speed)));
 }
 
 void average_flow(PitchLawState& state, const StepInput& now) {
@@ -175,8 +170,8 @@ void average_flow(PitchLawState& state, const StepInput& now) {
 Mode next_mode(const PitchLawState& state, const StepInput& now, const LawInput& input) {
   const bool at_rest = now.speed_rad_s < Ratings::braking_speed_rad_s;
   if (!input.setpoints.run || state.flow_is_workable == 0) {
-    const double short_deg = input.format < 13 ? pitch_lead_deg : end_stop_deg;
-    const bool feathered = now.pitch_deg >= Ratings::feathered_deg - short_deg;
+    const bool feathered = !input.sensors.is_suspect(standard_input::pitch) &&
+                           now.pitch_deg >= Ratings::feathered_deg - end_stop_deg;
     return at_rest && feathered ? Mode::parked : Mode::stopping;
   }
   const bool connected =
@@ -187,7 +182,10 @@ Mode next_mode(const PitchLawState& state, const StepInput& now, const LawInput&
 void ramp_limits(PitchLawState& state, const StepInput& now) {
   const double wanted_w = state.mode == Mode::generating ? now.power_limit_w : 0;
   // A falling ceiling starts from the power now being generated, so that it takes effect at once.
-  const double from_w = std::min(state.power_ceiling_w, std::max(wanted_w, now.power_w));
+  // That is reckoned from the torque, since a meter that read low would take the load off the rotor.
+  const double from_w = std::min(
+      state.power_ceiling_w,
+      std::max(wanted_w, state.surplus.power_w(state.torque_nm, now.speed_rad_s, now.rated)));
   state.power_ceiling_w =
       std::min(approach(from_w, wanted_w, now.tuned.power_ramp_w_s * now.step_s),
                std::max(now.export_cap_w, from_w - shedding_w_s * now.step_s));
@@ -206,33 +204,27 @@ double next_torque_nm(const PitchLawState& state, const StepInput& now) {
   const double allowed_nm = state.surplus.torque_nm(state.power_ceiling_w, speed_rad_s, now.rated);
   const double working_nm =
       std::min({std::max(best_nm, holding_nm), allowed_nm, now.rated.torque_nm});
-  const double guarded_rad_s =
-      now.rated.speed_rad_s() * (1 + speed_band + state.inherited_speed / 1e3);
-  const double guarding_nm = std::max(speed_rad_s - guarded_rad_s, 0.0) * steep_nm_per_rad_s;
-  const double wanted_nm = std::min(working_nm + guarding_nm, now.rated.peak_torque_nm());
+  const double wanted_nm = std::min(working_nm + guarding_torque_nm(speed_rad_s, now.rated),
+                                    now.rated.peak_torque_nm());
   const double rate_nm_s = torque_rate_nm_s * (now.rated.torque_nm / reference_model.torque_nm);
   return approach(state.torque_nm, wanted_nm, rate_nm_s * now.step_s);
 }
 
-// A PI loop in velocity form: it outputs a change of pitch, so nothing winds up at a limit.
-double pitch_change_deg(const PitchLawState& state, const StepInput& now) {
-  const double error_rad_s = now.speed_rad_s - state.target_speed_rad_s;
-  const double change_deg = now.tuned.proportional_gain * (now.speed_rad_s - state.speed_rad_s) +
-                            now.tuned.integral_gain_per_s * error_rad_s * now.step_s;
-  return change_deg / (1 + now.pitch_deg / now.tuned.gain_halving_deg);
-}
-
-double next_pitch_deg(const PitchLawState& state, const StepInput& now) {
+void move_pitch(PitchLawState& state, const StepInput& now, const Sensors& sensors) {
+  const Ratings& rated = now.rated;
+  double rate_deg_s = state.pitch.wanted_deg_s(
+      now.speed_rad_s, state.target_speed_rad_s * now.headroom, now.step_s, now.tuned.gains, rated);
+  // A reading can make the demand wait on its way to fine, but never moves it.
+  const double behind_deg = waiting_deg + rated.pitch_lag_s() * rated.pitch_rate_deg_s;
+  if (!sensors.is_suspect(standard_input::pitch) &&
+      now.pitch_deg > state.pitch.aim_deg + behind_deg) {
+    rate_deg_s = std::max(rate_deg_s, 0.0);
+  }
   const bool running = state.mode == Mode::starting || state.mode == Mode::generating;
-  const double from_deg = approach(now.pitch_deg, state.pitch_deg, pitch_lead_deg);
-  const double wanted_deg =
-      running ? from_deg + pitch_change_deg(state, now) : Ratings::feathered_deg;
-  return std::clamp(approach(from_deg, wanted_deg, now.rated.pitch_rate_deg_s * now.step_s), 0.0,
-                    Ratings::feathered_deg);
+  state.pitch.move(running ? rate_deg_s : rated.pitch_rate_deg_s, now.step_s, rated);
 }
 
-void control(PitchLawState& state, const LawInput& input) {
-  const StepInput now = step_input(input);
+void control(PitchLawState& state, const LawInput& input, const StepInput& now) {
   if (state.initialized == 0 || input.stop_latched) track_sensors(state, now);
   if (state.initialized == 0) {
     state.initialized = 1;
@@ -240,31 +232,77 @@ void control(PitchLawState& state, const LawInput& input) {
     state.flow_is_workable = now.flow_m_s >= now.tuned.cut_in_m_s ? 1 : 0;
   }
   if (input.handover && !input.stop_latched) continue_from(*input.handover, state, now);
-  bear_inherited_speed(state, input, now);
-  if (state.mode == Mode::generating && !input.stop_latched)
+  const bool was_generating = state.mode == Mode::generating;
+  if (was_generating && !input.stop_latched && input.sensors.suspect == 0)
     state.surplus.observe(input, state.torque_nm, state.power_ceiling_w, now.step_s);
-  average_flow(state, now);
+  if (!input.sensors.is_suspect(standard_input::flow)) average_flow(state, now);
   state.mode = next_mode(state, now, input);
+  // The rotor has come to rest against the law's will, so its device may have feathered it.
+  if (was_generating && state.mode == Mode::starting)
+    state.pitch.continue_from(std::max(state.pitch.aim_deg, now.pitch_deg));
   ramp_limits(state, now);
   state.torque_nm = next_torque_nm(state, now);
-  state.pitch_deg = next_pitch_deg(state, now);
-  state.speed_rad_s = now.speed_rad_s;
+  move_pitch(state, now, input.sensors);
 }
 
-}  // namespace
+// A rotor under load must be controlled in every cycle, and that needs only its speed. So the law
+// goes on through any other bad reading, but it starts or takes over nothing on one.
+bool can_go_on(const PitchLawState& state, const LawInput& input) {
+  const bool is_loaded = state.mode == Mode::generating || state.mode == Mode::stopping;
+  return state.initialized == 1 && is_loaded && !input.stop_latched &&
+         !input.sensors.is_suspect(standard_input::rotor_speed);
+}
 
-Actuation pitch_and_brake_law(LawMemory& memory, const LawInput& input) {
+Actuation step(LawMemory& memory, const LawInput& input, const StepInput& now) {
   PitchLawState state = load_state(memory, input.ratings);
-  const Assessment assessment = state.protection.examine(input.sensors, input.ratings);
-  if (assessment.usable) control(state, input);
+  const Assessment assessment = Protection{}.examine(input.sensors, input.ratings);
+  if (assessment.usable || can_go_on(state, input)) control(state, input, now);
   store(memory, state);
   return {
-      .pitch_mdeg = rounded(state.pitch_deg * 1e3),
+      .pitch_mdeg = rounded(state.pitch.demand_deg() * 1e3),
       .torque_nm = rounded(state.torque_nm),
       .brake = state.mode == Mode::parked && state.initialized == 1,
       .mode = state.mode,
       .trip = assessment.trip,
   };
+}
+
+}  // namespace
+
+double guarding_torque_nm(double speed_rad_s, const Ratings& rated) {
+  const double from_rad_s = guarded_speed * rated.speed_rad_s();
+  return std::max(speed_rad_s - from_rad_s, 0.0) / (rated.overspeed_rad_s() - from_rad_s) *
+         rated.peak_torque_nm();
+}
+
+Actuation pitch_and_brake_law(LawMemory& memory, const LawInput& input) {
+  return step(memory, input, step_input(input));
+}
+
+Actuation pitch_and_brake_limiter(LawMemory& memory, const LawInput& input) {
+  StepInput now = step_input(input);
+  now.tuned = tuned_values({});
+  if (input.setpoints.speed_limit_urad_s >= input.ratings.speed_urad_s) {
+    now.headroom = limiters_speed;
+    now.tuned.gains.proportional *= limiters_foresight;
+  }
+  return step(memory, input, now);
+}
+
+ChosenPitch choose_pitch(LawMemory& memory, double last_deg, double wanted_deg,
+                         const LawInput& input) {
+  PitchLawState state = load_state(memory, input.ratings);
+  const double limiters_deg = state.pitch.demand_deg();
+  const bool yields =
+      wanted_deg >= limiters_deg || (state.has_yielded != 0 && limiters_deg <= last_deg);
+  if (yields) {
+    const double reach_deg = input.ratings.pitch_rate_deg_s * step_in_s(input);
+    state.pitch.continue_from(
+        std::clamp(approach(last_deg, wanted_deg, reach_deg), 0.0, Ratings::feathered_deg));
+  }
+  state.has_yielded = yields ? 1 : 0;
+  store(memory, state);
+  return {state.pitch.demand_deg(), !yields};
 }
 
 }  // namespace tidal

@@ -12,7 +12,7 @@
 
 namespace tidal {
 
-// A law keeps this in its memory. Before format 13 it stays at zero.
+// A law keeps this in its memory.
 struct PowerSurplus {
   std::uint16_t parts = 0;
 
@@ -23,7 +23,7 @@ struct PowerSurplus {
     const double speed_rad_s = input.sensors.rotor_speed_urad_s / 1e6;
     const bool is_shedding = ceiling_w > std::min(input.setpoints.power_limit_w,
                                                   input.export_cap_w.value_or(rated.power_w));
-    if (input.format < 13 || is_shedding || speed_rad_s < Ratings::braking_speed_rad_s ||
+    if (is_shedding || speed_rad_s < Ratings::braking_speed_rad_s ||
         !is_between(torque_nm, least_load * rated.torque_nm, rated.peak_torque_nm())) {
       return;
     }
@@ -35,6 +35,10 @@ struct PowerSurplus {
 
   [[nodiscard]] double torque_nm(double power_w, double speed_rad_s, const Ratings& rated) const {
     return power_w / (rated.watts_per_torque_and_speed() * speed_rad_s * (1 + surplus()));
+  }
+
+  [[nodiscard]] double power_w(double torque_nm, double speed_rad_s, const Ratings& rated) const {
+    return rated.watts_per_torque_and_speed() * torque_nm * speed_rad_s * (1 + surplus());
   }
 
  private:

@@ -6,8 +6,7 @@
 namespace tidal {
 
 // Changing a parameter is bumpless, because none is part of the state and the PI loop outputs only
-// changes of pitch. The gains apply at fine pitch (0 degrees). They are scheduled to fall as the
-// pitch rises, since each further degree then sheds more load.
+// changes of pitch. pitch_loop.hpp says when the gains apply in full.
 inline constexpr auto shipped_parameters = std::to_array<Parameter>({
     {"proportional_gain", "Degrees of pitch for each rad/s of error", 120, 150, 250},
     {"integral_gain_per_s", "The same, for each second that the error lasts", 100, 250, 350},
@@ -25,7 +24,23 @@ inline constexpr std::size_t pitch_and_brake_bytes = 64;
 inline constexpr ControlLaw pitch_and_brake{"pitch_and_brake", pitch_and_brake_law,
                                             std::span{shipped_parameters}.first(7)};
 
-// The same, except that in a storm it derates speed and power instead of parking.
+// The same law as the limiter of another, which it lets run a little above rated speed. After each
+// step that generates, the caller passes the other law's pitch to `choose_pitch`.
+Actuation pitch_and_brake_limiter(LawMemory& memory, const LawInput& input);
+
+struct ChosenPitch {
+  double pitch_deg;
+  bool is_limiters;
+};
+// The other law has the pitch until the limiter must add to it, and again once it asks for as much.
+// The limiter follows whichever is chosen, so it takes over without a bump or a delay.
+ChosenPitch choose_pitch(LawMemory& memory, double last_deg, double wanted_deg,
+                         const LawInput& input);
+
+// The torque that is added to hold a rotor which pitch has not caught yet, whatever the power limit.
+double guarding_torque_nm(double speed_rad_s, const Ratings& rated);
+
+// As pitch_and_brake, except that in a storm it derates speed and power instead of parking.
 Actuation storm_control_law(LawMemory& memory, const LawInput& input);
 inline constexpr ControlLaw storm_control{"storm_control", storm_control_law, shipped_parameters,
                                           pitch_and_brake.name};

@@ -14,14 +14,9 @@ namespace {
 static_assert(sizeof(Hash) + sizeof(LawMemory) + largest_library_state_bytes <=
               largest_checkpoint_bytes);
 
-// With no speed limit, the shipped law holds the rotor at this share of rated speed. That leaves
-// the library room to regulate, and is well short of the trip at 1.2.
-constexpr double guarded_speed = 1.1;
-
 constexpr double power_ramp_w_s = shipped_parameters[3].maximum * 1e3;
 constexpr double rated_torques_per_s = 4.8;
 constexpr double largest_torque_step = 0.09;  // of rated, however many cycles were missed
-constexpr double pitch_lead_deg = 1;
 constexpr double largest_blade_offset_deg = 5;
 
 // How fast a library may take the load off, in rated torques.
@@ -45,16 +40,6 @@ struct OverrideState {
 using BladeOffsets = decltype(DisconDemand::blade_offsets_deg);
 constexpr std::size_t offsets_at = pitch_and_brake_bytes + sizeof(OverrideState);
 
-// The shipped law as the limiter, with its target above the library's unless an operator lowered
-// it.
-Actuation step_limiter(LawMemory& memory, LawInput input) {
-  const bool limited = input.setpoints.speed_limit_urad_s < input.ratings.speed_urad_s;
-  input.ratings.speed_urad_s = rounded(input.ratings.speed_urad_s * guarded_speed);
-  if (!limited) input.setpoints.speed_limit_urad_s = input.ratings.speed_urad_s;
-  input.setpoints.tuning = {};
-  return pitch_and_brake_law(memory, input);
-}
-
 void take_over(OverrideState& state, const LawInput& input) {
   const Sensors& sensors = input.sensors;
   const bool handed_over = input.handover && !input.stop_latched;
@@ -69,8 +54,9 @@ void ramp_ceiling(OverrideState& state, const LawInput& input, double step_s) {
   const double wanted_w = std::clamp(
       std::min(input.setpoints.power_limit_w, input.export_cap_w.value_or(input.ratings.power_w)),
       0, input.ratings.power_w);
-  const double from_w =
-      std::min(state.power_ceiling_w, std::max<double>(wanted_w, input.sensors.power_w));
+  const double generated_w =
+      state.surplus.power_w(state.torque_nm, input.sensors.rotor_speed_urad_s / 1e6, input.ratings);
+  const double from_w = std::min(state.power_ceiling_w, std::max(wanted_w, generated_w));
   state.power_ceiling_w = approach(from_w, wanted_w, power_ramp_w_s * step_s);
 }
 
@@ -89,19 +75,15 @@ double most_torque_nm(double speed_rad_s, const Actuation& limiter, const Rating
                           limiter.torque_nm);
 }
 
-DisconDemand limited(const DisconDemand& wanted, const Actuation& limiter,
-                     const OverrideState& state, const LawInput& input) {
+double limited_torque_nm(double wanted_nm, const Actuation& limiter, const OverrideState& state,
+                         const LawInput& input) {
   const Ratings& rated = input.ratings;
   const double speed_rad_s =
       std::max(input.sensors.rotor_speed_urad_s / 1e6, Ratings::braking_speed_rad_s);
   const double allowed_nm =
       std::min(state.surplus.torque_nm(state.power_ceiling_w, speed_rad_s, rated),
                most_torque_nm(speed_rad_s, limiter, rated));
-  // Pitch is slow, so a rotor that is too fast is held by the generator, whatever the ceiling.
-  const double excess = speed_rad_s / (rated.speed_rad_s() * guarded_speed) - 1;
-  const double guarding_nm = std::max(excess - 0.02, 0.0) * 25 * rated.torque_nm;
-  return {std::max(wanted.pitch_deg, limiter.pitch_mdeg / 1e3),
-          std::clamp(wanted.torque_nm, 0.0, allowed_nm) + guarding_nm};
+  return std::clamp(wanted_nm, 0.0, allowed_nm) + guarding_torque_nm(speed_rad_s, rated);
 }
 
 void move_towards(OverrideState& state, const DisconDemand& demand, const LawInput& input,
@@ -109,7 +91,7 @@ void move_towards(OverrideState& state, const DisconDemand& demand, const LawInp
   const Ratings& rated = input.ratings;
   const double torque_step_nm =
       std::min(rated_torques_per_s * step_s, largest_torque_step) * rated.torque_nm;
-  state.pitch_deg = approach(input.sensors.pitch_mdeg / 1e3, demand.pitch_deg, pitch_lead_deg);
+  state.pitch_deg = demand.pitch_deg;
   state.torque_nm = approach(state.torque_nm, demand.torque_nm, torque_step_nm);
 }
 
@@ -157,7 +139,7 @@ void pitch_each_blade(Actuation& command, const DisconDemand& wanted,
 LawStep LibraryLaw::step(const LawInput& input) {
   auto state = load<OverrideState, pitch_and_brake_bytes>(memory_);
   const Assessment assessment = state.protection.examine(input.sensors, input.ratings);
-  Actuation command = step_limiter(memory_, input);
+  Actuation command = pitch_and_brake_limiter(memory_, input);
   command.trip = assessment.trip;
   state.mode = command.mode;
   library_had_pitch_ = false;
@@ -185,8 +167,9 @@ LawStep LibraryLaw::step(const LawInput& input) {
       state.surplus.observe(input, state.torque_nm, state.power_ceiling_w, step_s);
       ramp_ceiling(state, input, step_s);
       wanted.torque_nm = std::max(wanted.torque_nm, least_torque_nm(state, input.ratings, cycle_));
-      demand = limited(wanted, command, state, input);
-      library_had_pitch_ = wanted.pitch_deg + 1e-3 >= demand.pitch_deg;
+      const ChosenPitch pitch = choose_pitch(memory_, state.pitch_deg, wanted.pitch_deg, input);
+      demand = {pitch.pitch_deg, limited_torque_nm(wanted.torque_nm, command, state, input)};
+      library_had_pitch_ = !pitch.is_limiters;
     } else {
       state.power_ceiling_w = std::max(input.sensors.power_w, 0);
     }

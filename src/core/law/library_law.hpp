@@ -5,7 +5,7 @@
 //   generating       the library commands, but never less pitch than holds the speed limit, and
 //                    never more torque than the power limit allows
 //
-// That is override control. The shipped law's loop follows the measured pitch while it is not
+// That is override control. The shipped law's loop follows the last command while it is not
 // selected, so either side takes over without a bump.
 #pragma once
 

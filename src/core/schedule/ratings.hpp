@@ -40,6 +40,11 @@ struct Ratings {
   // `overspeed_rad_s`, so that a working law trips first.
   [[nodiscard]] constexpr double trip_speed_rad_s() const { return 1.25 * speed_rad_s(); }
 
+  // By how long the blades trail a demand that moves steadily.
+  [[nodiscard]] constexpr double pitch_lag_s() const {
+    return pitch_damping / (std::numbers::pi * pitch_bandwidth_hz);
+  }
+
   // The generator can hold this for the few seconds that the pitch drive needs to catch up.
   [[nodiscard]] constexpr double peak_torque_nm() const { return 1.3 * torque_nm; }
 

@@ -1,0 +1,107 @@
+#include "apps/cli/openfast.hpp"
+
+#include <fmt/format.h>
+
+#include "apps/cli/commands.hpp"
+#include "client/terminal.hpp"
+#include "core/law/library_law.hpp"
+#include "lab/openfast/openfast_trial.hpp"
+#include "law/hosted_library.hpp"
+#include "os/law_guard.hpp"
+#include "record/names.hpp"
+#include "record/run_info.hpp"
+
+namespace tidal {
+namespace {
+
+struct OpenFastFlags {
+  std::string law;
+  std::optional<std::string> input;
+  std::vector<double> bandwidths_hz{0.5, 1, 2};
+  std::string out = "openfast-test";
+};
+
+Actuation require_no_fault(const Actuation& actuation, LawFault fault, std::string_view cause) {
+  if (fault == LawFault::none) return actuation;
+  throw InputError(fmt::format("the law failed, as {}{}{}; try it with `tidal law test` first",
+                               name_of(fault), cause.empty() ? "" : ": ", cause));
+}
+
+lab::OpenFastRun run_built_in(const InstalledLaw& law, const Ratings& ratings,
+                              const lab::OpenFastFolders& folders) {
+  LawMemory memory{};
+  const auto step = [&](const LawInput& input) {
+    const LawResult result = law.run(memory, input);
+    return require_no_fault(result.actuation, result.fault, {});
+  };
+  return lab::run_in_openfast(step, ratings, folders);
+}
+
+lab::OpenFastRun run_library(const OpenFastFlags& flags, const Ratings& ratings,
+                             const lab::OpenFastFolders& folders) try {
+  const law::HostOptions options{
+      .programs = folders.programs, .ratings = ratings, .cycle = lab::OpenFastTurbine::step};
+  law::HostedLibrary library{law::gather_files(flags.law, flags.input.value_or(""), options),
+                             options};
+  LibraryLaw law{library, options.cycle};
+  const auto step = [&](const LawInput& input) {
+    const LawStep result = law.step(input);
+    if (result.lost) throw InputError("the library's process was ended or stalled; run it again");
+    return require_no_fault(result.actuation, result.fault, result.cause);
+  };
+  return lab::run_in_openfast(step, ratings, folders);
+} catch (const law::LibraryRefused& refusal) {
+  throw InputError(fmt::format("{} does not start: {}", flags.law, refusal.what()));
+}
+
+void require_possible_drive(double bandwidth_hz) {
+  const Ratings ratings{.pitch_bandwidth_hz = bandwidth_hz};
+  for_each_rating(ratings, [](auto /*key*/, double value, double least, double most) {
+    if (is_between(value, least, most)) return;
+    throw InputError(
+        fmt::format("--pitch-bandwidth-hz is {}; choose from {} to {}", value, least, most));
+  });
+}
+
+void try_in_openfast(const OpenFastFlags& flags) {
+  if (!flags.input && (flags.law.ends_with(".so") || flags.law.find('/') != std::string::npos))
+    throw InputError("a library needs its input file; add --input FILE");
+  std::ranges::for_each(flags.bandwidths_hz, require_possible_drive);
+  bool has_passed = true;
+  for (double done = 0; const double bandwidth_hz : flags.bandwidths_hz) {
+    const Ratings ratings{.pitch_bandwidth_hz = bandwidth_hz};
+    const lab::OpenFastFolders folders{
+        os::program_folder() / "openfast", os::program_folder(),
+        std::filesystem::path{flags.out} / fmt::format("{}-hz", bandwidth_hz)};
+    show_progress("running OpenFAST", done++ / static_cast<double>(flags.bandwidths_hz.size()));
+    const lab::OpenFastRun run = flags.input
+                                     ? run_library(flags, ratings, folders)
+                                     : run_built_in(os::installed_law(flags.law), ratings, folders);
+    clear_progress();
+    write_text(folders.run / "tidal.csv", lab::csv_of(run));
+    fmt::print("{}", lab::summary_of(run));
+    has_passed = has_passed && lab::has_passed(run);
+  }
+  fmt::print("Every cycle is in {}/*/tidal.csv, beside OpenFAST's own files.\n", flags.out);
+  fail_unless(has_passed);
+}
+
+}  // namespace
+
+void add_law_openfast(CLI::App& command) {
+  const auto flags = std::make_shared<OpenFastFlags>();
+  command.add_option("law", flags->law, "As in `tidal law list --build`, or a DISCON library's file")
+      ->type_name("NAME")
+      ->required();
+  command.add_option("--input", flags->input, "A DISCON library's input file")->type_name("FILE");
+  command.add_option("--pitch-bandwidth-hz", flags->bandwidths_hz, "The pitch drives to try")
+      ->type_name("HZ")
+      ->delimiter(',')
+      ->capture_default_str();
+  command.add_option("--out", flags->out, "Where the runs go")
+      ->type_name("DIR")
+      ->capture_default_str();
+  command.callback([flags] { try_in_openfast(*flags); });
+}
+
+}  // namespace tidal
