@@ -90,7 +90,8 @@ void try_in_openfast(const OpenFastFlags& flags) {
 
 void add_law_openfast(CLI::App& command) {
   const auto flags = std::make_shared<OpenFastFlags>();
-  command.add_option("law", flags->law, "As in `tidal law list --build`, or a DISCON library's file")
+  command
+      .add_option("law", flags->law, "As in `tidal law list --build`, or a DISCON library's file")
       ->type_name("NAME")
       ->required();
   command.add_option("--input", flags->input, "A DISCON library's input file")->type_name("FILE");

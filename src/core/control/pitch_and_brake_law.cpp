@@ -7,7 +7,7 @@
 //   well below the target   fine pitch, and the torque that holds the best tip-speed ratio
 //   just below it           torque rises steeply, to as much as the power ceiling allows
 //   at the target           that torque, while a PI loop on pitch holds the speed
-//   near the trip           more torque, whatever the ceiling, until pitch has caught up
+//   well above rated speed  more torque, whatever the ceiling, until pitch has caught up
 //
 // New limits from operators are ramped no faster than pitch can follow, so the last region is rare.
 #include "core/control/arithmetic.hpp"
@@ -43,12 +43,15 @@ constexpr double torque_rate_nm_s = 40'000;  // for the reference model; scaled 
 constexpr double speed_band = 0.04;
 constexpr double steep_rad_s = 0.1;  // from no torque to rated
 
-// Above this share of rated speed the generator helps, with up to its peak torque at the trip.
-constexpr double guarded_speed = 1.13;
+// The guard's speeds are shares of rated. It sets in later with a slower drive, or each gust would
+// break the power limit: at 1.08 with the quickest, and at 1.13 with the slowest.
+constexpr double latest_guard = 1.14;
+constexpr double earliest_guard = 1.04;
+constexpr double guard_above_held_speed = 0.025;
+constexpr double guard_width = 0.065;  // from no torque to the peak
 
-// A limiter's target is this share of rated speed. With less room to the trip, it looks further ahead.
-constexpr double limiters_speed = 1.04;
-constexpr double limiters_foresight = 1.3;
+// A limiter holds the speed this much lower for each second of the drive's lag, as it needs room.
+constexpr double limiters_caution_per_s = 0.1;
 
 // Anti-windup: a demand that is this much finer than the blades, beyond their lag, waits for them.
 constexpr double waiting_deg = 6;
@@ -71,9 +74,10 @@ struct PitchLawState {
   // These flags are bytes because memory may hold any bits, and most are not valid in a bool.
   std::uint8_t initialized;  // zero in blank memory
   std::uint8_t flow_is_workable;
-  std::uint8_t has_yielded;  // as a limiter, to the other law's pitch
+  std::uint8_t has_yielded;      // as a limiter, to the other law's pitch
+  std::uint8_t inherited_speed;  // above rated, in thousandths; see bear_inherited_speed
+  std::uint8_t unused;           // so that there is no padding
   PowerSurplus surplus;
-  std::array<std::uint8_t, 2> unused;  // so that there is no padding
 };
 static_assert(sizeof(PitchLawState) == pitch_and_brake_bytes);
 
@@ -124,14 +128,12 @@ StepInput step_input(const LawInput& input) {
 // reading.
 PitchLawState load_state(const LawMemory& memory, const Ratings& rated) {
   const auto state = load<PitchLawState>(memory);
-  const bool valid = state.initialized == 1 && state.mode <= Mode::last &&
-                     state.pitch.is_valid() &&
+  const bool valid = state.initialized == 1 && state.mode <= Mode::last && state.pitch.is_valid() &&
                      is_between(state.torque_nm, 0, rated.peak_torque_nm()) &&
                      is_between(state.target_speed_rad_s, 0, rated.speed_rad_s()) &&
                      is_between(state.power_ceiling_w, 0, rated.power_w) &&
                      is_between(state.mean_flow_m_s, 0, 10);
-  return valid ? state
-               : PitchLawState{.pitch = {.aim_deg = Ratings::feathered_deg}};
+  return valid ? state : PitchLawState{.pitch = {.aim_deg = Ratings::feathered_deg}};
 }
 
 // Bumpless transfer after a safe stop or a loss of memory: continues from the measured values.
@@ -159,6 +161,15 @@ void continue_from(const Actuation& last, PitchLawState& state, const StepInput&
       running ? std::clamp(now.flow_m_s, now.tuned.cut_in_m_s, safe_m_s) : idle_m_s;
 }
 
+// Another law may hand over a rotor that it held above rated speed. To slow that with the generator
+// would break every limit on power. So pitch slows it, and the guard follows it down.
+void bear_inherited_speed(PitchLawState& state, const LawInput& input, const StepInput& now) {
+  const int most = rounded(1e3 * (highest_held_speed - 1));
+  const int before = input.handover ? most : std::min<int>(state.inherited_speed, most);
+  const int excess = rounded(1e3 * (now.speed_rad_s / now.rated.speed_rad_s() - 1));
+  state.inherited_speed = static_cast<std::uint8_t>(std::clamp(excess, 0, before));
+}
+
 void average_flow(PitchLawState& state, const StepInput& now) {
   state.mean_flow_m_s += (now.flow_m_s - state.mean_flow_m_s) * (now.step_s / flow_averaging_s);
   const bool working = state.flow_is_workable != 0;
@@ -182,7 +193,8 @@ Mode next_mode(const PitchLawState& state, const StepInput& now, const LawInput&
 void ramp_limits(PitchLawState& state, const StepInput& now) {
   const double wanted_w = state.mode == Mode::generating ? now.power_limit_w : 0;
   // A falling ceiling starts from the power now being generated, so that it takes effect at once.
-  // That is reckoned from the torque, since a meter that read low would take the load off the rotor.
+  // That is reckoned from the torque, since a meter that read low would take the load off the
+  // rotor.
   const double from_w = std::min(
       state.power_ceiling_w,
       std::max(wanted_w, state.surplus.power_w(state.torque_nm, now.speed_rad_s, now.rated)));
@@ -204,8 +216,9 @@ double next_torque_nm(const PitchLawState& state, const StepInput& now) {
   const double allowed_nm = state.surplus.torque_nm(state.power_ceiling_w, speed_rad_s, now.rated);
   const double working_nm =
       std::min({std::max(best_nm, holding_nm), allowed_nm, now.rated.torque_nm});
-  const double wanted_nm = std::min(working_nm + guarding_torque_nm(speed_rad_s, now.rated),
-                                    now.rated.peak_torque_nm());
+  const double guarding_nm =
+      guarding_torque_nm(speed_rad_s, 1 + state.inherited_speed / 1e3, now.rated);
+  const double wanted_nm = std::min(working_nm + guarding_nm, now.rated.peak_torque_nm());
   const double rate_nm_s = torque_rate_nm_s * (now.rated.torque_nm / reference_model.torque_nm);
   return approach(state.torque_nm, wanted_nm, rate_nm_s * now.step_s);
 }
@@ -232,6 +245,7 @@ void control(PitchLawState& state, const LawInput& input, const StepInput& now) 
     state.flow_is_workable = now.flow_m_s >= now.tuned.cut_in_m_s ? 1 : 0;
   }
   if (input.handover && !input.stop_latched) continue_from(*input.handover, state, now);
+  bear_inherited_speed(state, input, now);
   const bool was_generating = state.mode == Mode::generating;
   if (was_generating && !input.stop_latched && input.sensors.suspect == 0)
     state.surplus.observe(input, state.torque_nm, state.power_ceiling_w, now.step_s);
@@ -243,6 +257,8 @@ void control(PitchLawState& state, const LawInput& input, const StepInput& now) 
   ramp_limits(state, now);
   state.torque_nm = next_torque_nm(state, now);
   move_pitch(state, now, input.sensors);
+  // The command that releases a stop begins where the blades are.
+  if (input.stop_latched) state.pitch.lead_deg = 0;
 }
 
 // A rotor under load must be controlled in every cycle, and that needs only its speed. So the law
@@ -269,9 +285,10 @@ Actuation step(LawMemory& memory, const LawInput& input, const StepInput& now) {
 
 }  // namespace
 
-double guarding_torque_nm(double speed_rad_s, const Ratings& rated) {
-  const double from_rad_s = guarded_speed * rated.speed_rad_s();
-  return std::max(speed_rad_s - from_rad_s, 0.0) / (rated.overspeed_rad_s() - from_rad_s) *
+double guarding_torque_nm(double speed_rad_s, double held_speed, const Ratings& rated) {
+  const double from = std::max(held_speed + guard_above_held_speed,
+                               latest_guard - (latest_guard - earliest_guard) * quiet_share(rated));
+  return std::max(speed_rad_s / rated.speed_rad_s() - from, 0.0) / guard_width *
          rated.peak_torque_nm();
 }
 
@@ -282,10 +299,8 @@ Actuation pitch_and_brake_law(LawMemory& memory, const LawInput& input) {
 Actuation pitch_and_brake_limiter(LawMemory& memory, const LawInput& input) {
   StepInput now = step_input(input);
   now.tuned = tuned_values({});
-  if (input.setpoints.speed_limit_urad_s >= input.ratings.speed_urad_s) {
-    now.headroom = limiters_speed;
-    now.tuned.gains.proportional *= limiters_foresight;
-  }
+  if (input.setpoints.speed_limit_urad_s >= input.ratings.speed_urad_s)
+    now.headroom = highest_held_speed - limiters_caution_per_s * input.ratings.pitch_lag_s();
   return step(memory, input, now);
 }
 

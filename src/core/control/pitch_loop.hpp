@@ -6,8 +6,8 @@
 //
 // A pitch drive lags, and a gust can take the rotor to its trip in a second. Gains high enough for
 // the gust would swing the blades for ever, and gains low enough for steady flow would lose the
-// rotor. So the gains are small while the speed is near its target and steady, and full once it is
-// heading well above that. The demand also leads by as much as the drive will lag.
+// rotor. So a slow drive gets small gains while the speed is near its target and steady, and full
+// ones once it is heading well above that. The demand also leads by as much as the drive will lag.
 // journal/pitch-loop.md has the trials behind the constants.
 #pragma once
 
@@ -24,6 +24,12 @@ struct PitchGains {
   double integral_per_s;
   double halving_deg;  // each further degree sheds more load, so the gains fall as the pitch rises
 };
+
+// The share of the gains that this drive can follow in steady flow. It is one if there is no lag.
+constexpr double quiet_share(const Ratings& rated) {
+  constexpr double half_at_lag_s = 0.04;
+  return 1 / (1 + rated.pitch_lag_s() / half_at_lag_s);
+}
 
 // A law keeps this in its memory.
 struct PitchLoop {
@@ -58,8 +64,11 @@ struct PitchLoop {
     const double below_rad_s = std::max(-foreseen_rad_s - band_rad_s, 0.0);
     // A slow rotor is in no danger, and to hurry it would make the loop swing. But one that is far
     // too slow is starting, and should not take long.
-    const double hurry = std::min(least_hurry + below_rad_s / rated.speed_rad_s(), 1.0);
-    const double error_rad_s = quiet_share * foreseen_rad_s + above_rad_s - hurry * below_rad_s;
+    const double quiet = quiet_share(rated);
+    const double hurry =
+        std::min(least_hurry * quiet + below_rad_s / rated.speed_rad_s(), 1 - quiet);
+    const double error_rad_s =
+        quiet * foreseen_rad_s + (1 - quiet) * above_rad_s - hurry * below_rad_s;
     return gains.integral_per_s * error_rad_s / (1 + aim_deg / gains.halving_deg) /
            (1 + rated.pitch_lag_s() / halving_lag_s);
   }
@@ -73,10 +82,9 @@ struct PitchLoop {
   }
 
  private:
-  static constexpr double quiet_band = 0.035;  // of rated speed
-  static constexpr double quiet_share = 0.08;  // of the gains
-  static constexpr double least_hurry = 0.1;   // likewise
-  static constexpr double halving_lag_s = 2;
+  static constexpr double quiet_band = 0.025;   // of rated speed
+  static constexpr double least_hurry = 0.6;    // of the quiet share
+  static constexpr double halving_lag_s = 0.7;  // with which the full gains are halved
   static constexpr double lead_in_lags = 1.15;
   static constexpr double speed_smoothing_s = 0.045;
   static constexpr double lead_smoothing_s = 0.04;

@@ -15,8 +15,8 @@ struct Assessment {
   Trip trip = Trip::none;
 };
 
-// A site's own law may keep this in its memory. A law's fingerprint covers that memory, and a unit's
-// disks name its law by the fingerprint. So these fields must hold what they did in earlier
+// A site's own law may keep this in its memory. A law's fingerprint covers that memory, and a
+// unit's disks name its law by the fingerprint. So these fields must hold what they did in earlier
 // releases, although nothing reads them. Such laws also pass `examine` two more arguments.
 struct Protection {
   std::int32_t last_speed_urad_s = 0;

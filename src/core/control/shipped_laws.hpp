@@ -37,8 +37,12 @@ struct ChosenPitch {
 ChosenPitch choose_pitch(LawMemory& memory, double last_deg, double wanted_deg,
                          const LawInput& input);
 
-// The torque that is added to hold a rotor which pitch has not caught yet, whatever the power limit.
-double guarding_torque_nm(double speed_rad_s, const Ratings& rated);
+// A limiter holds the rotor at no more than this share of rated speed.
+inline constexpr double highest_held_speed = 1.1;
+
+// The torque that is added to hold a rotor which pitch has not caught yet, whatever the power
+// limit. It sets in above `held_speed`, which is a share of rated speed.
+double guarding_torque_nm(double speed_rad_s, double held_speed, const Ratings& rated);
 
 // As pitch_and_brake, except that in a storm it derates speed and power instead of parking.
 Actuation storm_control_law(LawMemory& memory, const LawInput& input);

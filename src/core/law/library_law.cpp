@@ -83,7 +83,8 @@ double limited_torque_nm(double wanted_nm, const Actuation& limiter, const Overr
   const double allowed_nm =
       std::min(state.surplus.torque_nm(state.power_ceiling_w, speed_rad_s, rated),
                most_torque_nm(speed_rad_s, limiter, rated));
-  return std::clamp(wanted_nm, 0.0, allowed_nm) + guarding_torque_nm(speed_rad_s, rated);
+  return std::clamp(wanted_nm, 0.0, allowed_nm) +
+         guarding_torque_nm(speed_rad_s, highest_held_speed, rated);
 }
 
 void move_towards(OverrideState& state, const DisconDemand& demand, const LawInput& input,

@@ -18,8 +18,9 @@ struct Ratings {
   double gear_ratio = 53;
   double radius_m = 10;
   double inertia_kg_m2 = 484'025;
-  // The pitch drive follows its demand as a second-order lag with this corner frequency.
-  double pitch_bandwidth_hz = 1;
+  // The pitch drive follows its demand as a second-order lag with this corner frequency. The
+  // reference model has no lag, so the default is the highest. A real turbine's map must state it.
+  double pitch_bandwidth_hz = 10;
   // The power at the turbine's meter, as a share of the power at the generator's shaft.
   double efficiency = 0.944;
 

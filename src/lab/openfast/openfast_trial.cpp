@@ -183,9 +183,11 @@ std::vector<OpenFastFigure> figures_of(const OpenFastRun& run) {
   return {
       {"start to half of rated power, s", seconds_until(run.steps, is_loaded), 0, 20},
       {"top speed, % of rated", 100 * top_rad_s / rated.speed_rad_s(), 0, 120},
-      {"highest 10 s mean, % of the limit", 100 * highest_mean_w(run.steps) / rated.power_w, 0, 101},
+      {"highest 10 s mean, % of the limit", 100 * highest_mean_w(run.steps) / rated.power_w, 0,
+       101},
       {"pitch travel in 2.5 m/s, deg/s", travel_deg_s(strong), 0, 0.3},
       {"pitch travel in 2.0 m/s, deg/s", travel_deg_s(between(run, gust_s - 20, gust_s)), 0, 0.3},
+      {"pitch travel in 2.9 m/s, deg/s", travel_deg_s(between(run, storm_s - 10, storm_s)), 0, 0.3},
       {"feathering at cut-out, deg/s", feathering_deg_s(cut_out), full_deg_s, never},
       {"storm to brake, s", seconds_until(cut_out, is_braked), 0, 20},
       {"calm to half of rated power, s", seconds_until(between(run, calm_s, stop_s), is_loaded), 0,

@@ -21,7 +21,8 @@ namespace fs = std::filesystem;
 // The flow grows with the height above the seabed, by this power of it.
 constexpr double shear_exponent = 1.0 / 7;
 
-// The brake's torque on the generator's shaft fades out below this speed, so that it cannot chatter.
+// The brake's torque on the generator's shaft fades out below this speed, so that it cannot
+// chatter.
 constexpr double gripping_rad_s = 0.1;
 
 enum SwapRecord : std::uint8_t {

@@ -1,5 +1,6 @@
 // A turbine whose rotor is simulated by NREL's OpenFAST, in lockstep with the caller. OpenFAST has
-// the blades, the water and the shaft. This adds the pitch drive and the brake, which its case lacks.
+// the blades, the water and the shaft. This adds the pitch drive and the brake, which its case
+// lacks.
 #pragma once
 
 #include <sys/types.h>
