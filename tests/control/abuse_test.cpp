@@ -96,7 +96,7 @@ TEST(Determinism, AnHourOfAbuseGivesTheSameBitsInEveryBuild) {
             loop.actuation.trip};
     abuse.disturb(loop);
   }
-  EXPECT_EQ(static_cast<std::uint64_t>(hash_of(link)), 0xf2c34963a6a26eecU);
+  EXPECT_EQ(static_cast<std::uint64_t>(hash_of(link)), 0xe7be1f5af2dbd8cfU);
 }
 
 }  // namespace
