@@ -31,6 +31,9 @@ std::string export_limit_line(const nlohmann::json& status) {
     if (2 * status["silent"].get<int>() > status["turbines"].get<int>()) {
       return "unknown: this gateway hears too few turbines; try another";
     }
+    if (status.value("is_unheard", false)) {
+      return "unknown: most turbines have lost too many replicas to tell; bring their hosts back";
+    }
     return "unknown: the turbines follow an order that this gateway does not have; set it again";
   }
   std::string limit = status["limit_w"].is_null() ? "off" : export_mw(status["limit_w"]);

@@ -270,7 +270,8 @@ void ExportRoutes::post_order(const Call& call) {
        .before = is_known ? values(before.limit_w, before.ramp_w_s) : Json{},
        .after = values(limit_w, ramp_w_s.value_or(controller_.kept_ramp_w_s(array_))),
        .is_curtailment = limit_w && !is_raise,
-       .on_unlogged = [this] { --auditing_; }},
+       .on_unlogged = [this] { --auditing_; },
+       .export_order = tick_of(order->ordinal)},
       [=, this, by = call.caller.name, respond = call.respond](const auto& conclude) {
         carry_out(*order, by, respond, conclude);
       },
@@ -362,6 +363,7 @@ Json ExportRoutes::status_json() const {
             {"mean_w", or_null(status.mean_w)},
             {"turbines", status.turbines},
             {"silent", status.silent},
+            {"is_unheard", status.unheard > 0},
             {"lacking", status.lacking},
             {"in_force", status.is_in_force()},
             {"exceeded", status.is_exceeded},

@@ -43,8 +43,10 @@ struct AuditEvent {
   // Called once a disk has the entry, and a stop's outcome too. `is_counted` says whether damage to
   // it would be noticed; see CountSync.
   std::function<void(std::function<bool()> is_counted)> on_disk;
-  std::string who;   // Call::audit fills in these two
-  std::string from;  // a network address
+  std::string who;                    // Call::audit fills in these two
+  std::string from;                   // a network address
+  std::optional<Cycle> export_order;  // the tick of its ordinal, by which units know it
+  bool is_turned_away = false;  // this gateway could not take the call, which another may have
 };
 
 enum class AuditOutcome : std::uint8_t {
@@ -66,7 +68,9 @@ struct AuditResult {
   // For a stop, or if the disk is known to be slow, this waits for any disk, within bounds.
   // Otherwise it is called at once.
   std::function<void()> on_logged;
-  nlohmann::json stop_cycles;  // see AuditEntry in spec/openapi.json
+  nlohmann::json stop_cycles;  // see AuditEntry in spec/openapi.json for these three
+  nlohmann::json generations;
+  nlohmann::json revisions;
 };
 
 // Where calls are audited. store/audit_trail.hpp implements it.

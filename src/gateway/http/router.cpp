@@ -382,6 +382,7 @@ void Router::record(const AuditEvent& event, const HttpResponse& response) {
     return trail_.record(event, {AuditOutcome::unknown, detail});
 
   Unrecorded refusal{event, std::move(detail), response.caller.empty(), loop_.now()};
+  refusal.newest.is_turned_away = response.status == HttpStatus::service_unavailable;
   if (const auto earlier = unrecorded_.extract(event.who + event.from)) {
     refusal.earlier = earlier.mapped().earlier + 1;
   }

@@ -38,6 +38,18 @@ Json stop_cycles_of(const Result& result) {
   return cycles.empty() ? cycles : shortened(cycles);
 }
 
+// A stop that was saved without its limits has no revision here, as it did not set all that it
+// says.
+void add_revisions(const Result& result, AuditResult& audited) {
+  if (result.count(RequestOutcome::saved) + result.count(RequestOutcome::unknown) == 0) return;
+  for (const TurbineResult& one : result.turbines) {
+    const bool is_known = one.is_saved_in_full() && one.revision != Revision{};
+    const Json otherwise = one.outcome == RequestOutcome::refused ? Json(0) : Json{};
+    audited.generations.push_back(is_known ? Json(one.generation) : Json{});
+    audited.revisions.push_back(is_known ? Json(one.revision.value) : otherwise);
+  }
+}
+
 // With no cause, by any.
 bool is_stopped_by(std::optional<StopCause> cause, const TurbineView& view) {
   return view.sample.feedback.latch.is_set() && (!cause || cause == view.first_cause_of_stop());
@@ -103,6 +115,7 @@ AuditResult audit_result_of(const Result& result) {
   AuditResult audit_result{.outcome = outcome_of(result),
                            .detail = "request " + to_text(result.id) + ": " + describe(result),
                            .stop_cycles = stop_cycles_of(result)};
+  add_revisions(result, audit_result);
   std::vector<TurbineId> saved;
   Json before;
   for (const TurbineResult& one : result.turbines) {
