@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <set>
 
 #include "core/actuator/black_box.hpp"
@@ -14,7 +15,7 @@ class BlackBoxTest : public testing::Test {
     std::set<std::uint64_t> sent;
     for (; cycles > 0; --cycles, cycle = cycle + 1) {
       if (const auto entry = box.next()) sent.insert(entry->cycle.value);
-      box.record({.cycle = cycle, .latch = latch}, has_majority);
+      box.record({.cycle = cycle, .sensors = sensors, .latch = latch}, has_majority);
     }
     return sent;
   }
@@ -27,6 +28,13 @@ class BlackBoxTest : public testing::Test {
     return all;
   }
 
+  // With the lead-in of a stop in cycle 1500 or soon after, for a turbine that began in cycle 1000.
+  static std::set<std::uint64_t> led_into(std::set<std::uint64_t> cycles) {
+    for (std::uint64_t second = 1000; second < 1500; second += 100) cycles.insert(second);
+    return cycles;
+  }
+
+  Sensors sensors;
   BlackBox box{{.ride_through = limits::longest_ride_through}};
   Cycle cycle{1000};
   Latch latch;
@@ -36,11 +44,11 @@ class BlackBoxTest : public testing::Test {
 TEST_F(BlackBoxTest, RepeatsTheCyclesAroundAStopUntilSoonAfterTheRestart) {
   EXPECT_TRUE(run(500).empty());
   stop();
-  EXPECT_EQ(run(202), span(1400, 1600));
+  EXPECT_EQ(run(206), led_into(span(1400, 1600)));
   run(10'000);
-  EXPECT_EQ(run(201), span(1400, 1600));
+  EXPECT_EQ(run(205), led_into(span(1400, 1600)));
   latch = {};
-  EXPECT_EQ(run(1300), span(1400, 1600));
+  EXPECT_EQ(run(1300), led_into(span(1400, 1600)));
   EXPECT_TRUE(run(500).empty());
 }
 
@@ -56,13 +64,40 @@ TEST_F(BlackBoxTest, SendsWhatItsLastRunHandedOverAndThenHasItDropped) {
   box = BlackBox{{}};
   box.resume(stored, 0);
   cycle = cycle + 10'000;
-  EXPECT_EQ(run(202), span(1400, 1600));
+  EXPECT_EQ(run(206), led_into(span(1400, 1600)));
   EXPECT_FALSE(box.hand_over(stored));
-  EXPECT_EQ(stored.entries.size(), 201U);
+  EXPECT_EQ(stored.entries.size(), 205U);
   latch = {};
   run(2'000);
   EXPECT_TRUE(box.hand_over(stored));
   EXPECT_TRUE(stored.entries.empty());
+}
+
+// DRIVE-5.
+TEST_F(BlackBoxTest, HasEachSecondFromLongBeforeAStopUntilTheRotorRests) {
+  sensors.rotor_speed_urad_s = 1'200'000;
+  run(9'050);
+  latch = {cycle, StopCause::watchdog, true};
+  run(101);
+  latch.recoverable = false;
+  run(820);
+  sensors.rotor_speed_urad_s = 0;
+  run(2'000);
+  std::set<std::uint64_t> expected = span(9'950, 10'150);
+  for (std::uint64_t second = 6'000; second <= 11'000; second += 100) expected.insert(second);
+  EXPECT_EQ(run(300), expected);
+}
+
+TEST_F(BlackBoxTest, FollowsARotorThatNeverRestsForAMinuteOrUntilTheRestart) {
+  sensors.rotor_speed_urad_s = 1'200'000;
+  stop();
+  EXPECT_EQ(*run(10'000).rbegin(), 7'100);
+  latch = {};
+  run(2'000);
+  stop();
+  run(450);
+  latch = {};
+  EXPECT_EQ(*run(1'000).rbegin(), 13'400);
 }
 
 TEST_F(BlackBoxTest, ResumesNoRecordingOfOtherSignals) {
@@ -83,7 +118,7 @@ TEST_F(BlackBoxTest, HasTheCyclesBeforeAStopThatLatchesAfterTheLongestRideThroug
   latch = {cycle, StopCause::watchdog, true};
   run(101);
   latch.recoverable = false;
-  EXPECT_EQ(run(500), span(1400, 1600));
+  EXPECT_EQ(run(500), led_into(span(1400, 1600)));
 }
 
 TEST_F(BlackBoxTest, RecordsATripDuringARideThroughAroundItsOwnCycle) {
@@ -91,7 +126,7 @@ TEST_F(BlackBoxTest, RecordsATripDuringARideThroughAroundItsOwnCycle) {
   latch = {cycle, StopCause::watchdog, true};
   run(30);
   latch = {cycle, StopCause::overspeed};
-  EXPECT_EQ(run(500), span(1430, 1630));
+  EXPECT_EQ(run(500), led_into(span(1430, 1630)));
 }
 
 TEST_F(BlackBoxTest, LeavesOutCyclesThatTheTurbineSleptThrough) {
@@ -100,7 +135,7 @@ TEST_F(BlackBoxTest, LeavesOutCyclesThatTheTurbineSleptThrough) {
   stop();
   std::set<std::uint64_t> expected = span(1470, 1499);
   expected.merge(span(1570, 1670));
-  EXPECT_EQ(run(300), expected);
+  EXPECT_EQ(run(300), led_into(expected));
 }
 
 TEST_F(BlackBoxTest, KeepsEightStopsThatNoReplicaHasHeard) {
@@ -112,7 +147,7 @@ TEST_F(BlackBoxTest, KeepsEightStopsThatNoReplicaHasHeard) {
     latch = {};
     run(51);
   }
-  EXPECT_EQ(run(8 * 201), span(1400, 1400 + 8 * 201 - 1));
+  EXPECT_EQ(run(8 * 201 + 4), led_into(span(1400, 1400 + 8 * 201 - 1)));
 }
 
 // Replicas are there for only five cycles after each stall, and for as long as a restart waits.
@@ -133,7 +168,7 @@ TEST_F(BlackBoxTest, HasNoRoomForARestartWhileItCouldLoseAnUnheardStop) {
   }
   EXPECT_GT(waits, 0);
   heard.merge(run(2500));
-  EXPECT_EQ(heard, recorded);
+  EXPECT_TRUE(std::ranges::includes(heard, recorded));
 }
 
 TEST_F(BlackBoxTest, LosesNothingOfStopsThatComeOneUponAnother) {
@@ -146,7 +181,7 @@ TEST_F(BlackBoxTest, LosesNothingOfStopsThatComeOneUponAnother) {
     sent.merge(run(130));
   }
   sent.merge(run(1000));
-  EXPECT_EQ(sent, span(1400, 1500 + 19 * 150 + 100));
+  EXPECT_EQ(sent, led_into(span(1400, 1500 + 19 * 150 + 100)));
 }
 
 }  // namespace

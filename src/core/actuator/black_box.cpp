@@ -6,15 +6,37 @@
 namespace tidal {
 namespace {
 
-constexpr std::int64_t shortest_round = 2 * BlackBox::entries_per_stop;
+constexpr std::int64_t shortest_round = 2 * BlackBox::dense_entries;
 constexpr std::int64_t rounds_after_restart = 3;
 constexpr std::int64_t signals_per_report = decltype(SignalReport::recorded)::capacity;
+constexpr std::int32_t resting_speed_urad_s = 10'000;
+
+// What is recorded in every cycle must still be there when a ride-through ends in a latched stop.
+std::int64_t recent_cycles(const Timing& timing) {
+  return limits::recorded_cycles + 1 + timing.ride_through / timing.cycle;
+}
+
+std::int64_t coarse_cycles(const Timing& timing) {
+  return std::max<std::int64_t>(BlackBox::coarse_period / timing.cycle, 1);
+}
 
 }  // namespace
 
+BlackBox::RecentCycles::RecentCycles(std::int64_t size, std::int64_t step_cycles, bool has_signals)
+    : step(static_cast<std::uint64_t>(step_cycles)),
+      entries(static_cast<std::size_t>(size)),
+      signals(has_signals ? entries.size() : 0) {}
+
+void BlackBox::RecentCycles::add(const BlackBoxEntry& entry, const SignalValues* values) {
+  if (!takes(entry.cycle)) return;
+  entries[slot_of(entry.cycle)] = entry;
+  if (values != nullptr) signals[slot_of(entry.cycle)] = *values;
+}
+
 BlackBox::BlackBox(const Timing& timing, bool has_signals)
-    : recent_(limits::recorded_cycles + 1 + timing.ride_through / timing.cycle),
-      recent_signals_(has_signals ? recent_.size() : 0),
+    : every_cycle_(recent_cycles(timing), 1, has_signals),
+      every_second_(lead_in_entries + recent_cycles(timing) / coarse_cycles(timing) + 1,
+                    coarse_cycles(timing), has_signals),
       samples_per_entry_(has_signals ? limits::report_period_cycles / signals_per_report : 1) {
   kept_.reserve(max_kept);
   if (has_signals) kept_signals_.reserve(max_kept);
@@ -29,9 +51,14 @@ void BlackBox::record(const BlackBoxEntry& entry, bool had_majority, const Signa
   if (latch.needs_restart() && latch.since + limits::recorded_cycles > keep_until_) {
     begin_recording(latch.since);
   }
-  if (cycle <= keep_until_) keep(entry, signals);
-  recent_[cycle.value % recent_.size()] = entry;
-  if (signals != nullptr) recent_signals_[cycle.value % recent_.size()] = *signals;
+  if (!latch.needs_restart()) run_down_until_ = {};
+  if (cycle <= keep_until_ || (cycle <= run_down_until_ && every_second_.takes(cycle))) {
+    keep(entry, signals);
+    const std::int64_t speed_urad_s = entry.sensors.rotor_speed_urad_s;
+    if (cycle >= keep_until_ && std::abs(speed_urad_s) < resting_speed_urad_s) run_down_until_ = {};
+  }
+  every_cycle_.add(entry, signals);
+  every_second_.add(entry, signals);
 
   if (latch.needs_restart()) repeat_until_ = cycle + repeated_cycles();
   if (cycle > repeat_until_ && heard_ == kept_.size()) {
@@ -71,7 +98,7 @@ void BlackBox::resume(const Recording& stored, std::size_t measurements) {
   kept_.assign(stored.entries.begin(), stored.entries.end());
   kept_signals_.assign(stored.signals.begin(), stored.signals.end());
   handed_over_ = kept_.size();
-  keep_until_ = kept_.back().cycle;
+  keep_until_ = last_kept_ = kept_.back().cycle;
   repeat_until_ = keep_until_ + repeated_cycles();
 }
 
@@ -89,13 +116,25 @@ std::optional<BlackBoxEntry> BlackBox::next() {
 void BlackBox::begin_recording(Cycle since) {
   // The replicas may have died with the last entries that they heard, before their next report.
   heard_ -= std::min<std::size_t>(heard_, limits::report_period_cycles);
+  const auto step = static_cast<std::int64_t>(every_second_.step);
+  const std::int64_t first_dense = since - Cycle{} - limits::recorded_cycles;
+  const std::int64_t last_second = (first_dense - 1) / step;
+  for (auto second = std::max<std::int64_t>(last_second - lead_in_entries, 0) + 1;
+       second <= last_second; ++second) {
+    keep_from(every_second_, Cycle{} + second * step, last_kept_);
+  }
   for (auto offset = -limits::recorded_cycles; offset <= limits::recorded_cycles; ++offset) {
-    const std::size_t slot = (since + offset).value % recent_.size();
-    const BlackBoxEntry& earlier = recent_[slot];
-    const SignalValues* signals = recent_signals_.empty() ? nullptr : &recent_signals_[slot];
-    if (earlier.cycle - since == offset && earlier.cycle > keep_until_) keep(earlier, signals);
+    keep_from(every_cycle_, since + offset, keep_until_);
   }
   keep_until_ = since + limits::recorded_cycles;
+  run_down_until_ = keep_until_ + most_run_down_entries * step;
+}
+
+// Unless the turbine slept through that cycle, or it is no later than `after`.
+void BlackBox::keep_from(const RecentCycles& recent, Cycle cycle, Cycle after) {
+  const std::size_t slot = recent.slot_of(cycle);
+  if (recent.entries[slot].cycle != cycle || cycle <= after) return;
+  keep(recent.entries[slot], recent.signals.empty() ? nullptr : &recent.signals[slot]);
 }
 
 void BlackBox::keep(const BlackBoxEntry& entry, const SignalValues* signals) {
@@ -107,6 +146,7 @@ void BlackBox::keep(const BlackBoxEntry& entry, const SignalValues* signals) {
     if (handed_over_ > 0) --handed_over_;
   }
   kept_.push_back(entry);
+  last_kept_ = entry.cycle;
   if (signals != nullptr) kept_signals_.push_back(*signals);
 }
 

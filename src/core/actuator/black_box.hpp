@@ -1,6 +1,10 @@
 // A flight recorder: it keeps the cycles around each safe stop that needs a restart, for operators
 // to study.
 //
+// A slow sensor trips its turbine seconds after its value went bad, and a rotor takes seconds to
+// come to rest. So beyond those cycles it keeps one in each second: the *lead-in* before the stop,
+// and the *run-down* after it, which ends once the rotor is at rest or the turbine is restarted.
+//
 // A stop usually means that two or three replicas were down, so only the turbine saw all of it. The
 // turbine has no link to a gateway. Instead each sample carries one recorded cycle, and replicas
 // forward those in their reports. The recording repeats for as long as the stop is latched, and a
@@ -38,7 +42,12 @@ struct Recording {
 
 class BlackBox {
  public:
-  static constexpr std::int64_t entries_per_stop = 2 * limits::recorded_cycles + 1;
+  static constexpr Duration coarse_period = 1s;
+  static constexpr std::int64_t lead_in_entries = 40;
+  static constexpr std::int64_t most_run_down_entries = 60;
+  static constexpr std::int64_t dense_entries = 2 * limits::recorded_cycles + 1;
+  static constexpr std::int64_t entries_per_stop =
+      lead_in_entries + dense_entries + most_run_down_entries;
   // A restart is taken while no more than eight recordings are unheard. The rest of the room is for
   // the end of the last one, the next stop, and a trip during that stop.
   static constexpr std::int64_t max_unheard = 8 * entries_per_stop;
@@ -73,10 +82,27 @@ class BlackBox {
   void begin_recording(Cycle since);
   void keep(const BlackBoxEntry& entry, const SignalValues* signals);
 
-  std::vector<BlackBoxEntry> recent_;         // a ring buffer, indexed by cycle
-  std::vector<BlackBoxEntry> kept_;           // the recording, oldest first
-  std::vector<SignalValues> recent_signals_;  // these two go with those, or else are empty
-  std::vector<SignalValues> kept_signals_;
+  // The latest of every `step`th cycle.
+  struct RecentCycles {
+    RecentCycles(std::int64_t size, std::int64_t step_cycles, bool has_signals);
+
+    [[nodiscard]] bool takes(Cycle cycle) const { return cycle.value % step == 0; }
+    [[nodiscard]] std::size_t slot_of(Cycle cycle) const {
+      return cycle.value / step % entries.size();
+    }
+    void add(const BlackBoxEntry& entry, const SignalValues* values);
+
+    std::uint64_t step;
+    std::vector<BlackBoxEntry> entries;
+    std::vector<SignalValues> signals;  // one for each entry, or none
+  };
+
+  void keep_from(const RecentCycles& recent, Cycle cycle, Cycle after);
+
+  RecentCycles every_cycle_;
+  RecentCycles every_second_;
+  std::vector<BlackBoxEntry> kept_;         // the recording, oldest first
+  std::vector<SignalValues> kept_signals_;  // one for each of those, or none
   std::int64_t samples_per_entry_;
   std::int64_t samples_ = 0;
   std::size_t sent_ = 0;         // the last
@@ -87,6 +113,8 @@ class BlackBox {
   bool has_sent_first_unheard_ = false;
   bool had_majority_ = false;
   Cycle keep_until_;
+  Cycle run_down_until_;
+  Cycle last_kept_;
   Cycle repeat_until_;
 };
 
