@@ -57,20 +57,29 @@ function describe(value: unknown): string {
   return describeValues(value) || Object.entries(value).map(describeField).join(", ");
 }
 
+/** A token acts for its account, and a gateway gives its name after the address. */
+function whoMade({ who, from = "" }: Entry): string {
+  const token = from.match(/^\S* with token (.*)$/s)?.[1];
+  return token === undefined ? who : `${who}, by token ${token}`;
+}
+
+function outcomeOf({ outcome, turned_away, gateway }: Entry): string {
+  if (turned_away) return `Gateway ${gateway} passed over this copy; another may have taken it`;
+  return outcome === "begun" ? "Begun; no outcome on record" : words(outcome);
+}
+
 /** Each of an entry's cells. */
 export const wordsOf = (entry: Entry) => ({
   time: dateAndTime(entry.utc_ms),
   cycle: number(entry.cycle),
-  who: entry.who,
+  who: whoMade(entry),
   action: words(entry.action.replace(".", ": ")),
   subject: entry.turbines?.length
     ? turbinesInBrief(entry.turbines)
     : withNames(entry.subject ?? ""),
   before: describe(entry.before),
   after: describe(entry.after),
-  outcome:
-    (entry.outcome === "begun" ? "Begun; no outcome on record" : words(entry.outcome)) +
-    (entry.times > 1 ? `; sent ${entry.times} times` : ""),
+  outcome: outcomeOf(entry) + (entry.times > 1 ? `; sent ${entry.times} times` : ""),
   detail: withNames(entry.detail ?? "", entry.turbines),
 });
 

@@ -3,6 +3,9 @@
 // frame's, since the two clocks may be minutes apart. A connection's first frame cannot have been
 // written before it was asked for. That bounds the offset between the clocks, so that no frame is
 // taken for younger than it is, even if all of them are late.
+//
+// An order needs the opposite bound, as a unit refuses one that is dated too far ahead. No frame
+// can have arrived before it was written, so the quickest of them gives that.
 
 /** The steady clock stops while a laptop sleeps, and the wall clock can be set back. */
 export interface Instant {
@@ -22,6 +25,7 @@ export const before = (now: Instant, age_ms: number): Instant => ({
 
 export class Freshness {
   private offset_ms?: number;
+  private quickest_ms = Infinity;
 
   constructor(private readonly asked: Instant) {}
 
@@ -29,6 +33,12 @@ export class Freshness {
   written(frame_utc_ms: number, now: Instant): Instant {
     const offset_ms = now.wall_ms - frame_utc_ms;
     this.offset_ms = Math.min(this.offset_ms ?? offset_ms - between(this.asked, now), offset_ms);
+    this.quickest_ms = Math.min(this.quickest_ms, offset_ms);
     return before(now, offset_ms - this.offset_ms);
+  }
+
+  /** How much later than `written` says a frame may have been written. */
+  get doubt_ms(): number {
+    return this.offset_ms === undefined ? 0 : this.quickest_ms - this.offset_ms;
   }
 }

@@ -34,7 +34,10 @@ const tick = () => (now.value = instant());
 setInterval(tick, tick_ms);
 document.addEventListener("visibilitychange", tick); // a hidden tab's timers may not have run
 
-export const newest = signal<{ frame: Frame; written: Instant } | undefined>(undefined);
+/** The frame was written no earlier than `written`, and at most `doubt_ms` later. */
+export const newest = signal<{ frame: Frame; written: Instant; doubt_ms: number } | undefined>(
+  undefined,
+);
 
 export const age_ms = computed(() =>
   newest.value ? between(newest.value.written, now.value) : Infinity,
@@ -59,11 +62,12 @@ export const utc_ms = computed(() =>
   newest.value ? newest.value.frame.utc_ms + age_ms.value : now.value.wall_ms,
 );
 
-/** The array's cycle, extrapolated likewise. It lags by the stream's delay. */
+/** The array's cycle, extrapolated likewise. It lags by the stream's delay, and is never ahead. */
 export function cycleNow(): number {
   if (!newest.value) return 0;
-  const { frame, written } = newest.value;
-  return frame.summary.cycle + Math.floor(between(written, instant()) / cycle_ms.value);
+  const { frame, written, doubt_ms } = newest.value;
+  const least_age_ms = between(written, instant()) - doubt_ms;
+  return frame.summary.cycle + Math.floor(least_age_ms / cycle_ms.value);
 }
 
 let cycleOffsets: readonly number[] = [];
@@ -100,9 +104,9 @@ async function* eventsOf(body: ReadableStream<BufferSource>): AsyncGenerator<str
   }
 }
 
-function show(frame: Frame, written: Instant) {
+function show(frame: Frame, written: Instant, doubt_ms: number) {
   batch(() => {
-    newest.value = { frame, written };
+    newest.value = { frame, written, doubt_ms };
     tick();
   });
 }
@@ -112,6 +116,7 @@ interface SharedFrame {
   gateway: string;
   data: string;
   written_wall_ms: number; // tabs share the wall clock, but not the steady one
+  doubt_ms: number;
 }
 
 /** The other tabs at this address. Of two that both have a stream, the higher rank gives it up. */
@@ -130,25 +135,26 @@ class Tabs {
     return isRecent(this.received);
   }
 
-  share(gateway: string, data: string, written: Instant) {
+  share(gateway: string, data: string, written: Instant, doubt_ms: number) {
     this.shared = instant();
     const shared: SharedFrame = {
       rank: this.rank,
       gateway,
       data,
       written_wall_ms: written.wall_ms,
+      doubt_ms,
     };
     this.channel.postMessage(shared);
   }
 
-  private receive({ rank, gateway, data, written_wall_ms }: SharedFrame) {
+  private receive({ rank, gateway, data, written_wall_ms, doubt_ms = 0 }: SharedFrame) {
     if (rank > this.rank && isRecent(this.shared)) return;
     const arrived = instant();
     const age_ms = arrived.wall_ms - written_wall_ms;
     if (age_ms < 0 || age_ms > stale_after_ms) return;
     this.received = arrived;
     moveTo(gateway);
-    show(JSON.parse(data), before(arrived, age_ms));
+    show(JSON.parse(data), before(arrived, age_ms), doubt_ms);
   }
 }
 
@@ -197,9 +203,9 @@ async function watchThrough(gateway: string, tabs: Tabs, ended: AbortSignal) {
         lastArrayData = written;
       if (isRecent(written)) {
         lastFrame = written;
-        tabs.share(gateway, data, written);
+        tabs.share(gateway, data, written, freshness.doubt_ms);
       }
-      show(frame, written);
+      show(frame, written, freshness.doubt_ms);
       check(); // a hidden tab's timers are slow, and other tabs may depend on this one
     }
   } finally {

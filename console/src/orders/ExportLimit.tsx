@@ -79,6 +79,9 @@ function confirmLift(status: Status) {
 function remarkOn(status: Status): [string, Severity?] {
   const { state, lacking, target_w, ramp_left_ms, mean_w, silent, turbines } = status;
   if (status.exceeded) return [`Exceeded: ${exportMegawatts(mean_w!)} MW over 10 s`, "high"];
+  if (status.is_unheard && 2 * silent <= turbines) {
+    return ["Most turbines have lost too many replicas to tell", "medium"];
+  }
   if (state === "unknown" && 2 * silent <= turbines) {
     return ["This gateway does not have the order; set it again", "medium"];
   }

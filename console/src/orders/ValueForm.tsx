@@ -1,5 +1,5 @@
 // One number that an operator types, confirms and sends.
-import { useRef, useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { may } from "../api/session";
 import { number, ranges, unknown } from "../format";
 import { useShortcut } from "../navigation";
@@ -36,10 +36,11 @@ export const turbinesFact = (ids: readonly number[]) => ({
   [ids.length > 1 ? `${ids.length} turbines` : "Turbine"]: ranges(ids),
 });
 
-export function confirmOrder(order: Order, facts: Record<string, string>) {
-  confirm(`${order.title}?`, { ...turbinesFact(order.turbines), ...facts }, () =>
-    placeOrder(order),
-  );
+export function confirmOrder(order: Order, facts: Record<string, string>, onConfirm?: () => void) {
+  confirm(`${order.title}?`, { ...turbinesFact(order.turbines), ...facts }, () => {
+    onConfirm?.();
+    placeOrder(order);
+  });
 }
 
 /**
@@ -85,6 +86,7 @@ export function ValueForm({ quantity, seen, path, fieldsFor, shortcut }: ValuePr
   const [typed, setTyped] = useState("");
   const base = useBase(seen, typed !== "");
   const ids = seen.map((one) => one.id);
+  useLayoutEffect(() => setTyped(""), [`${ids}`]); // it was meant for the turbines before
   useShortcut(shortcut, () => input.current!.focus());
 
   function submit(event: Event) {
@@ -95,8 +97,8 @@ export function ValueForm({ quantity, seen, path, fieldsFor, shortcut }: ValuePr
     confirmOrder(
       { title: `${label} ${wanted}`, path, turbines: ids, fields },
       { From: `${spread(base, quantity)} ${unit}`, To: wanted },
+      () => setTyped(""),
     );
-    setTyped("");
   }
 
   const mayEdit = may(path === "/parameters" ? "engineer" : "operator");

@@ -32,6 +32,13 @@ const passwordField = (label: string, name: string) => (
   />
 );
 
+const resetFields = (
+  <>
+    {passwordField("New password", "password")}
+    <p class="muted">This also ends the account's sessions and tokens.</p>
+  </>
+);
+
 const roleField = (chosen: string) => (
   <Field
     label="Role"
@@ -71,6 +78,7 @@ function You() {
         autoComplete="current-password"
       />
       {passwordField("New password", "new_password")}
+      <p class="muted">This also ends your other sessions, and all your tokens.</p>
     </>
   );
   const change = submitting("Your password is changed", "POST", "/session/password");
@@ -102,11 +110,7 @@ function accountActions({ name, role }: Account) {
       <button onClick={() => ask(`Role of ${name}`, roleField(role), "Change", change)}>
         Change role
       </button>
-      <button
-        onClick={() =>
-          ask(`Password of ${name}`, passwordField("New password", "password"), "Change", change)
-        }
-      >
+      <button onClick={() => ask(`Password of ${name}`, resetFields, "Change", change)}>
         Reset password
       </button>
       <button

@@ -33,6 +33,13 @@ export function ArrayPage() {
 
 const spans_s = { "1 min": 60, "1 h": 3600, "1 tide": 44_700 };
 
+/** Of the turbines whose power is counted. A unit without a majority cannot say what its limit is. */
+function totalLimit({ turbines, power_limit_w, export_limit }: Schema<"Frame">) {
+  const limits = turbines.power_limit_w.filter((_, id) => turbines.power_w[id] !== null);
+  if (limits.length === 0 || limits.includes(null)) return undefined;
+  return Math.min(power_limit_w, export_limit?.target_w ?? Infinity);
+}
+
 function Totals() {
   const [span_s, setSpan] = useState(spans_s["1 min"]);
   const history = useResource<Schema<"ArrayHistory">>(
@@ -43,9 +50,7 @@ function Totals() {
   const { x, span } = timesOf(history.value ?? { utc_ms: [], step_ms: 1 });
   const { summary } = frame.value ?? {};
   const count = inServiceCount.value;
-  const limit_w =
-    frame.value &&
-    Math.min(frame.value.power_limit_w, frame.value.export_limit?.target_w ?? Infinity);
+  const limit_w = frame.value && totalLimit(frame.value);
 
   return (
     <div class="totals">

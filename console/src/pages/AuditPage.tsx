@@ -15,10 +15,12 @@ const search_poll_ms = 15_000;
 const subject = ({ turbines = [], shown }: Row) =>
   shown.subject && <span title={ranges(turbines)}>{shown.subject}</span>;
 
-const outcome = ({ outcome, shown }: Row) => (
+const outcome = ({ outcome, turned_away, shown }: Row) => (
   <>
     <p class="marked">
-      {(outcome === "refused" || outcome === "partial") && <Mark severity="medium" hollow />}
+      {((outcome === "refused" && !turned_away) || outcome === "partial") && (
+        <Mark severity="medium" hollow />
+      )}
       {(outcome === "unknown" || outcome === "begun") && <Mark severity="unknown" hollow />}
       {shown.outcome}
     </p>
@@ -29,7 +31,10 @@ const outcome = ({ outcome, shown }: Row) => (
 const columns: Column<Row>[] = [
   ["Time (UTC)", (row) => row.shown.time],
   ["Cycle", (row) => row.shown.cycle, "number"],
-  ["Who", (row) => <span title={`From ${row.from}, at gateway ${row.gateway}`}>{row.who}</span>],
+  [
+    "Who",
+    (row) => <span title={`From ${row.from}, at gateway ${row.gateway}`}>{row.shown.who}</span>,
+  ],
   ["Action", (row) => row.shown.action],
   ["Of", subject],
   ["From", (row) => row.shown.before && <p class="wrapped">{row.shown.before}</p>],

@@ -15,6 +15,8 @@ type Recording = GetBody<"/api/v1/stops/{stop}">;
 type BlackBoxEntry = Schema<"Moment">;
 
 const cycles_each_side = 100;
+const spans = { "Cycle by cycle": 0, "Whole stop": 1 };
+const whole_tick_s = 10;
 
 /** A gateway has only the cycles that it received itself, so another may have more. */
 async function readFullest(path: string): Promise<Recording & { from?: string[] }> {
@@ -34,12 +36,16 @@ export function StopPage({ id }: { id: string }) {
   const source = useResource(`/stops/${encodeURIComponent(id)}`, poll_ms, 0, readFullest);
   const recording = source.value;
   const [view, setView] = useState(views.Trends);
+  const [span, setSpan] = useState(spans["Cycle by cycle"]);
   const atStop = recording?.cycles.find((one) => one.cycle === recording.since && one.signals);
   const exportAs = (format: string) =>
     download(`/stops/${id}?format=${format}`, `stop-${id}.${format}`, recording?.from);
   const tools = (["csv", "json"] as const).map((format) => (
     <button onClick={() => exportAs(format).catch(warn)}>Export {format.toUpperCase()}</button>
   ));
+  if (view === views.Trends) {
+    tools.push(<Choice label="Span" options={spans} value={span} onChange={setSpan} />);
+  }
   if (atStop) tools.push(<Choice label="View" options={views} value={view} onChange={setView} />);
   return (
     <div class="page stop">
@@ -63,7 +69,7 @@ export function StopPage({ id }: { id: string }) {
         )}
       </div>
       <Panel
-        title="Cycle by cycle, with the readings at the stop"
+        title="Recording, with the readings at the stop"
         class="history"
         source={source}
         tools={tools}
@@ -71,16 +77,28 @@ export function StopPage({ id }: { id: string }) {
         {atStop && view === views.Signals ? (
           <Signals signals={recordedSignals(atStop)} />
         ) : (
-          recording && <Recorded recording={recording} />
+          recording && (
+            <Recorded key={span} recording={recording} isWhole={span === spans["Whole stop"]} />
+          )
         )}
       </Panel>
     </div>
   );
 }
 
-function Recorded({ recording }: { recording: Recording }) {
-  const x = upTo(2 * cycles_each_side + 1, -cycles_each_side);
-  const entries = new Map(recording.cycles.map((one) => [one.cycle - recording.since, one]));
+/** The whole stop adds one cycle in each second, before and after those around its beginning. */
+function Recorded({ recording, isWhole }: { recording: Recording; isWhole: boolean }) {
+  const { since, cycle_us, cycles } = recording;
+  const [before, after] = isWhole ? [recording.lead_in, recording.run_down] : [[], []];
+  const offsetOf = (entry: BlackBoxEntry) => entry.cycle - since;
+  const dense = upTo(2 * cycles_each_side + 1, -cycles_each_side);
+  const x = [...before.map(offsetOf), ...dense, ...after.map(offsetOf)];
+  const [first, last] = [x[0]!, x.at(-1)!];
+  const ends = new Map(x.map((at, index) => [at, x[index + 1] ?? at + 1]));
+  const tick = isWhole ? Math.round((whole_tick_s * 1e6) / cycle_us) : 20;
+  const entries = new Map([...before, ...cycles, ...after].map((one) => [offsetOf(one), one]));
+  const timeOf = (at: number) =>
+    isWhole ? `${Math.round((at * cycle_us) / 1e6)} s` : `${(at * cycle_us) / 1000} ms`;
   const column = (name: Extract<keyof BlackBoxEntry, `${string}_${"s" | "w" | "mdeg"}`>) =>
     x.map((at) => entries.get(at)?.[name] ?? null);
 
@@ -90,13 +108,16 @@ function Recorded({ recording }: { recording: Recording }) {
     severity?: Severity,
   ): Strip {
     const marks = [...entries].filter(([, entry]) => holds(entry));
-    return { label, marks: marks.map(([at]) => ({ at, until: at + 1, text: label, severity })) };
+    return {
+      label,
+      marks: marks.map(([at]) => ({ at, until: ends.get(at), text: label, severity })),
+    };
   }
 
   return (
     <Trends
       x={x}
-      span={[-cycles_each_side, cycles_each_side + 1]}
+      span={[first, last + 1]}
       measured={{
         flow_mm_s: column("flow_mm_s"),
         speed_urad_s: column("speed_urad_s"),
@@ -115,10 +136,8 @@ function Recorded({ recording }: { recording: Recording }) {
         strip("Missed", (one) => one.outcome === "missed", "medium"),
         strip("Stopped", (one) => one.outcome === "stopped", "high"),
       ]}
-      ticks={x.filter((at) => at % 20 === 0 && Math.abs(at) < cycles_each_side)}
-      tickLabel={(at) =>
-        at === 0 ? "stop" : `${at > 0 ? "+" : "−"}${Math.abs((at * recording.cycle_us) / 1000)} ms`
-      }
+      ticks={upTo(last - first - 1, first + 1).filter((at) => at % tick === 0)}
+      tickLabel={(at) => (at === 0 ? "stop" : `${at > 0 ? "+" : "−"}${timeOf(Math.abs(at))}`)}
     />
   );
 }

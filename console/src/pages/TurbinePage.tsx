@@ -89,7 +89,7 @@ export function TurbinePage({ id }: { id: number }) {
       )}
       <Replicas unit={unit} />
       <aside>
-        <Setpoints id={id} hold={unit.value?.hold} />
+        <Setpoints id={id} hold={unit.value?.hold} advice={unit.value?.stop?.advice} />
         <Locks id={id} unit={unit} />
         <Events id={id} history={history} />
         <Changes />
@@ -191,10 +191,11 @@ function TurbineTrends(props: { id: number; history: Schema<"TurbineHistory">; s
   );
 }
 
-function Setpoints({ id, hold }: { id: number; hold: Unit["hold"] }) {
+function Setpoints({ id, hold, advice }: { id: number; hold: Unit["hold"]; advice?: string }) {
   const turbine = turbines.value[id]!;
   return (
     <Panel title="Setpoints" tools={`Revision ${number(turbine.revision)}`}>
+      {turbine.stop && advice && <p class="advice">{advice}</p>}
       {hold ? <BlockedColdStart id={id} hold={hold} /> : <Operate chosen={[turbine]} />}
     </Panel>
   );
