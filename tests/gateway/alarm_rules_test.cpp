@@ -6,6 +6,7 @@
 #include "gateway/monitoring/alarm_list.hpp"
 #include "gateway/monitoring/alarm_rules.hpp"
 #include "gateway/monitoring/status.hpp"
+#include "gateway/stamped_events.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -79,11 +80,31 @@ class Alarms : public testing::Test {
     const GatewayStates gateways{.self = index,
                                  .is_up = {posts[0].is_up, posts[1].is_up},
                                  .is_catching_up = post.is_catching_up};
-    for (const AlarmEvent& event :
-         post.debouncer.review(take_snapshot(post.view, schedule, now, {}), gateways, false)) {
-      table.add(event);
-    }
-    table.refresh();
+    write_entry(table,
+                post.debouncer.review(take_snapshot(post.view, schedule, now, {}), gateways, false),
+                stamp_at(cycle(), index));
+  }
+
+  // As gateway 1 writes it now.
+  [[nodiscard]] AlarmEvent raise_of(const AlarmPoint& point) const {
+    return {.point = point,
+            .cycle = cycle(),
+            .gateway = 1,
+            .from = cycle(),
+            .cycle_length = 10ms,
+            .stamp = stamp_at(cycle(), 1)};
+  }
+
+  void acknowledge(const Occurrence& occurrence) {
+    const AlarmEvent event =
+        occurrence.answer(AlarmEvent::Action::acknowledge, 0, snapshot().clocks);
+    write_entry(table, std::array{event}, stamp_at(cycle(), 2));
+  }
+
+  void shelve_last(Duration span) {
+    const Occurrence& last = table.alarms().back().occurrences.back();
+    write_entry(table, table.shelves().shelve(last, span, "eve", "", snapshot().clocks),
+                stamp_at(cycle(), 2));
   }
 
   void run(Duration span) {
@@ -225,8 +246,8 @@ TEST_F(Alarms, ARaiseThatArrivesLateJoinsNoTwoOccurrences) {
   posts[1].is_up = false;
   dead_hosts = {7};
   run(2s);
-  const AlarmEvent late{point, cycle(), AlarmEvent::Action::raise, 1};
-  table.add({point, table.active().at(point).raised().cycle, AlarmEvent::Action::acknowledge});
+  const AlarmEvent late = raise_of(point);
+  acknowledge(table.active().find(point)->second);
   dead_hosts = {};
   run(5500ms);
   dead_hosts = {7};
@@ -238,14 +259,15 @@ TEST_F(Alarms, ARaiseThatArrivesLateJoinsNoTwoOccurrences) {
 
 TEST_F(Alarms, AnAcknowledgementThatArrivesLateCoversNoOccurrenceAfterAllWasWell) {
   const AlarmPoint point{AlarmKind::host_lost, 7};
-  const Cycle unseen = cycle();
+  const AlarmEvent unseen = raise_of(point);
   posts[1].is_up = false;
   run(6s);
   dead_hosts = {7};
   run(2s);
-  table.add({point, unseen, AlarmEvent::Action::raise, 1});
-  table.add({point, unseen, AlarmEvent::Action::acknowledge});
-  table.refresh();
+  table.add(unseen);
+  acknowledge({{unseen}});
+  EXPECT_THAT(shown("host"), testing::Contains("Host 7: lost, unacknowledged"));
+  run(100ms);
   EXPECT_THAT(shown("host"), ElementsAre("Host 7: lost, unacknowledged"));
 }
 
@@ -253,7 +275,7 @@ TEST_F(Alarms, AStopThatComesBackFromAnOldDiskIsANewAlarm) {
   const Latch old{cycle(), StopCause::overspeed};
   latches[1] = old;
   run(1s);
-  table.add({{AlarmKind::safe_stop, 1, old.since}, old.since, AlarmEvent::Action::acknowledge});
+  acknowledge(table.active().begin()->second);
   latches[1] = {};
   run(1s);
   latches[1] = old;
@@ -265,13 +287,9 @@ TEST_F(Alarms, AStopThatComesBackFromAnOldDiskIsANewAlarm) {
 
 TEST_F(Alarms, AShelvingThatHasRunOutStaysSoWhenCyclesGoBack) {
   latches[1] = {cycle(), StopCause::overspeed};
+  run(100ms);
   const ClockReadings within = snapshot().clocks;
-  table.add({.point = {AlarmKind::safe_stop, 1},
-             .cycle = cycle(),
-             .action = AlarmEvent::Action::shelve,
-             .until = cycle() + 200,
-             .from = cycle(),
-             .cycle_length = 10ms});
+  shelve_last(2s);
   run(1s);
   ASSERT_NE(table.shelf_of(table.alarms().back(), within), nullptr);
   run(2s);
@@ -279,14 +297,10 @@ TEST_F(Alarms, AShelvingThatHasRunOutStaysSoWhenCyclesGoBack) {
 }
 
 TEST_F(Alarms, AShelvingThatRanOutWhileEveryGatewayWasDownDoesNotResume) {
+  latches[1] = {cycle(), StopCause::overspeed};
+  run(100ms);
   const UtcTime made = snapshot().clocks.utc;
-  table.add({.point = {AlarmKind::safe_stop, 1},
-             .cycle = cycle(),
-             .action = AlarmEvent::Action::shelve,
-             .utc = made,
-             .until = cycle() + 1h / 10ms,
-             .from = cycle(),
-             .cycle_length = 10ms});
+  shelve_last(1h);
   const auto until_after_start = [&](UtcTime utc) {
     Snapshot seen = snapshot();
     seen.clocks.utc = utc;

@@ -4,6 +4,7 @@
 #include "gateway/link/gateway.hpp"
 #include "gateway/monitoring/events.hpp"
 #include "gateway/monitoring/history.hpp"
+#include "gateway/monitoring/signals.hpp"
 #include "os/law_guard.hpp"
 #include "rig/rig.hpp"
 
@@ -204,6 +205,32 @@ TEST_F(EventExtraction, HasEveryCycleAroundAStopThatNoReplicaLivedToSee) {
   EXPECT_EQ(cycles[96]["command_pitch_mdeg"], last.actuation.pitch_mdeg);
   EXPECT_EQ(std::ranges::count(recording_csv(cycles), '\n'), 202);
   EXPECT_EQ(events("stop").size(), 1U);
+}
+
+// DRIVE-5.
+TEST_F(EventExtraction, HasTheSecondsBeforeAStopAndItsRotorComingToRest) {
+  run(50s);
+  takes_commands = false;
+  run(40s);
+  const Json since = history.stops(std::nullopt, clocks())["stops"].at(0)["since"];
+  const Json stop = history.stop(Rig::unit, {since}, clocks());
+  EXPECT_EQ(stop["lead_in"].size(), 40U);
+  EXPECT_GT(stop["cycles"].back()["speed_urad_s"], 100'000);
+  EXPECT_LT(stop["run_down"].at(stop["run_down"].size() - 1)["speed_urad_s"], 10'000);
+  EXPECT_EQ(whole_recording(stop).size(), 241 + stop["run_down"].size());
+}
+
+TEST(RecordedSignals, ShowNoNumberForAValueThatIsTooLargeToBeCounted) {
+  const SignalCatalog catalog = most_signals();
+  for (const double sent : {3e15, -3e15}) {
+    SignalValues values;
+    for (std::size_t input = 0; input < catalog.all_inputs(); ++input) {
+      values.inputs.push_back({.counts = catalog.input(input).to_counts(sent),
+                               .quality = MeasurementQuality::out_of_range});
+    }
+    const Json recorded = recorded_json(values, catalog);
+    EXPECT_EQ(recorded["signals"].at("oil_63 (degC)"), nullptr);
+  }
 }
 
 }  // namespace

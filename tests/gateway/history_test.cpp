@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <random>
 
 #include "gateway/monitoring/history.hpp"
 #include "os/scratch_folder.hpp"
@@ -26,9 +27,14 @@ class TheHistory : public testing::Test {
       HistoryBatch batch{now, std::vector(42, no_readings), std::exchange(events, {})};
       batch.readings.back() = {0, 0, 0, power_w};
       batch.last_cold_start = last_cold_start;
+      batch.units_heard = heard();
       pass(1s);
       history->record(batch);
     }
+  }
+
+  [[nodiscard]] std::map<TurbineId, UnitCount> heard() const {
+    return {{40, {now.cycle, last_cold_start}}};
   }
 
   void restart() {
@@ -61,7 +67,8 @@ TEST_F(TheHistory, SurvivesARestartAndShowsItAsAGap) {
 
 TEST_F(TheHistory, SaysThatItLeavesOutTheEarliestStopsAndEvents) {
   const auto stop_often = [&](int times) {
-    HistoryBatch batch{.clocks = now, .readings = std::vector(42, no_readings)};
+    HistoryBatch batch{
+        .clocks = now, .readings = std::vector(42, no_readings), .units_heard = heard()};
     for (int each = 1; each <= times; ++each) {
       batch.stops.push_back({40, {now.cycle - each, StopCause::overspeed}});
     }
@@ -183,7 +190,8 @@ TEST_F(TheHistory, DoesNotMoveAStopOfTheDowntimeWhenTheClockIsCorrected) {
     restart();
     history->record({.clocks = now,
                      .readings = std::vector(42, no_readings),
-                     .stops = {{40, {stopped.cycle, StopCause::overspeed}}}});
+                     .stops = {{40, {stopped.cycle, StopCause::overspeed}}},
+                     .units_heard = heard()});
     record(3s, 200);
     now.utc -= error;
     record(3s, 300);
@@ -224,7 +232,8 @@ TEST_F(TheHistory, DatesAStopBetweenABlackoutAndItsOwnLaterStart) {
     history->record({.clocks = now,
                      .readings = std::vector(42, no_readings),
                      .stops = {{40, {stopped.cycle, StopCause::overspeed}}},
-                     .last_cold_start = last_cold_start});
+                     .last_cold_start = last_cold_start,
+                     .units_heard = heard()});
     record(3s, 200);
     EXPECT_EQ(history->stop(40, stopped.cycle, now)["utc_ms"], milliseconds_of(stopped.utc));
     EXPECT_EQ(history->time_of(before.cycle, now)["utc_ms"], milliseconds_of(before.utc));
@@ -277,7 +286,8 @@ class ALateGateway : public TheHistory {
     history->record({.clocks = now,
                      .readings = std::vector(42, no_readings),
                      .stops = {{40, {stopped.cycle, StopCause::overspeed}}},
-                     .last_cold_start = last_cold_start});
+                     .last_cold_start = last_cold_start,
+                     .units_heard = heard()});
     for (const std::chrono::seconds left : {error, 0s}) {
       record(3s, 200);
       const std::int64_t utc_ms = milliseconds_of(stopped.utc + left);
@@ -347,7 +357,8 @@ TEST_F(ALateGateway, GivesNoDateToAStopBetweenTwoBlackoutsThatItMissed) {
     history->record({.clocks = now,
                      .readings = std::vector(42, no_readings),
                      .stops = {{40, {stopped, StopCause::overspeed}}},
-                     .last_cold_start = last_cold_start});
+                     .last_cold_start = last_cold_start,
+                     .units_heard = heard()});
     record(3s, 200);
     EXPECT_EQ(history->time_of(stopped, now)["utc_ms"], nullptr);
     for (const Json& stop : {history->stop(40, stopped, now), last(10s)["events"].at(0)}) {
@@ -359,7 +370,10 @@ TEST_F(ALateGateway, GivesNoDateToAStopBetweenTwoBlackoutsThatItMissed) {
 }
 
 TEST_F(TheHistory, DatesTheStopsOfAUnitThatIsApartOnlyBackToItsLeap) {
-  record(3s, 100);
+  for (int second = 0; second < 3; ++second) {  // in which only other units are heard
+    history->record({now, std::vector(42, no_readings)});
+    pass(1s);
+  }
   const Cycle own = now.cycle + 360'000;
   const Cycle before_leap = now.cycle - 100;
   const std::int64_t stopped_ms = milliseconds_of(now.utc - 1s);
@@ -367,10 +381,59 @@ TEST_F(TheHistory, DatesTheStopsOfAUnitThatIsApartOnlyBackToItsLeap) {
       {.clocks = now,
        .readings = std::vector(42, no_readings),
        .stops = {{40, {before_leap, StopCause::overspeed}}, {40, {own - 100, StopCause::unproven}}},
-       .units_apart = {{40, {own, own - 100}}}});
+       .units_apart = {{40, {own, own - 100}}},
+       .units_heard = {{40, {own, own - 100}}}});
   record(3s, 100);
   EXPECT_EQ(history->stop(40, own - 100, now).at("utc_ms"), stopped_ms);
   EXPECT_EQ(history->stop(40, before_leap, now).at("utc_ms"), nullptr);
+}
+
+// MOOR-2. The unit and the rest of the array each leap or not, and the gateway restarts or not.
+TEST_F(TheHistory, DatesEveryStopRightlyOrNotAtAllThroughAnyBlackoutsAndRestarts) {
+  std::mt19937 random{14};
+  const auto below = [&](int end) {
+    return static_cast<int>(random() % static_cast<unsigned>(end));
+  };
+  UnitCount unit{now.cycle, now.cycle};
+  const auto run = [&](std::chrono::seconds span) {
+    pass(span);
+    unit.cycle = unit.cycle + span / 10ms;
+  };
+  const auto black_out = [&] {
+    run(1s * below(7'200));
+    const std::int64_t leap = 180'000 + below(180'000);
+    if (below(3) > 0) now.cycle = now.cycle + leap;
+    unit.cycle = below(2) == 0 && now.cycle - unit.cycle >= 180'000 ? now.cycle : unit.cycle + leap;
+    unit.last_cold_start = unit.cycle;
+  };
+  const auto hear = [&](std::vector<std::pair<TurbineId, Latch>> stops) {
+    for (int second = 0; second < 3; ++second) {
+      HistoryBatch batch{.clocks = now,
+                         .readings = std::vector(42, no_readings),
+                         .stops = std::exchange(stops, {}),
+                         .units_heard = {{40, unit}}};
+      if (is_apart(unit.cycle, now)) batch.units_apart = batch.units_heard;
+      history->record(batch);
+      run(1s);
+    }
+  };
+  hear({});
+  for (int round = 0; round < 200; ++round) {
+    const int before = below(2);
+    const int after = below(3);
+    if (before > 0) black_out();
+    const int unheard_s = before > 0 || below(4) == 0 ? 3'000 : 5;
+    run(1s * unheard_s);
+    const Cycle since = unit.cycle;
+    const std::int64_t stopped_ms = milliseconds_of(now.utc);
+    for (int blackout = 0; blackout < after; ++blackout) black_out();
+    run(1s * below(3'000));
+    if (below(2) == 0) restart();
+    hear({{40, {since, StopCause::watchdog}}});
+    const Json date = history->stop(40, since, now).at("utc_ms");
+    const bool is_knowable = after == 0 || unheard_s == 5;
+    ASSERT_EQ(date, is_knowable || !date.is_null() ? Json(stopped_ms) : date) << round;
+  }
 }
 
 TEST_F(TheHistory, GoesOnOnceAFullDiskHasRoom) {

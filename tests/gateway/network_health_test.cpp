@@ -7,6 +7,7 @@
 #include "gateway/monitoring/alarm_list.hpp"
 #include "gateway/monitoring/alarm_rules.hpp"
 #include "gateway/monitoring/metrics.hpp"
+#include "gateway/stamped_events.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -56,9 +57,9 @@ class TwoNetworks : public testing::Test {
         if (host == dead_host) continue;
         for (const NodeId replica : schedule.replicas_on(host)) report_from(replica);
       }
-      for (const AlarmEvent& event : debouncer.review(snapshot(), {0, {true, true}}, false))
-        table.add(event);
-      table.refresh();
+      const Snapshot seen = snapshot();
+      write_entry(table, debouncer.review(seen, {0, {true, true}}, false),
+                  stamp_at(seen.clocks.cycle));
     }
   }
 
@@ -136,6 +137,20 @@ TEST_F(Headroom, AHostThatStaysBusyRaisesOneAlarmAndABriefPeakNone) {
   run(1200ms);
   EXPECT_THAT(active_alarms(), ElementsAre("Host 4: running out of CPU"));
   EXPECT_THAT(metrics(), HasSubstr("tidal_host_busy_ratio{host=\"4\"} 0.8"));
+}
+
+// PANEL-4. Its lanes report one period that holds the stall, and one in which they catch up.
+TEST_F(Headroom, AHostThatResumesFromAStallRaisesNoneUnlessItStaysBusy) {
+  for (const Duration busy : {1300ms, 3300ms}) {
+    run(3s);
+    dead_host = 4;
+    run(700ms);
+    dead_host.reset();
+    loads[4] = {.busy_percent = 100, .shed_units = 3};
+    run(busy);
+    EXPECT_EQ(active_alarms().size(), busy > 3s ? 1 : 0);
+    loads[4] = {};
+  }
 }
 
 }  // namespace

@@ -7,26 +7,31 @@ namespace {
 
 using Action = AlarmEvent::Action;
 
-// The backup is one log, and what the gateways have written since is another.
+// The backup is one log, and what the gateways have written since is another. Unless a test says
+// otherwise, the cycles began again with the second, an hour after the first began.
 class ARestoreOfAlarms : public testing::Test {
  protected:
-  static void write(LogSegment& log, const AlarmEvent& event) {
+  // Any event but a raise answers the log's last raise.
+  void write(LogSegment& log, Action action, std::uint64_t cycle, std::uint64_t until = 0) {
+    const UtcTime utc{(&log == &since ? began_again : 0ms) + 10ms * cycle};
+    AlarmEvent event{.point = point,
+                     .cycle = {cycle},
+                     .action = action,
+                     .utc = utc,
+                     .until = {until},
+                     .from = {cycle},
+                     .cycle_length = 10ms};
+    const LamportStamp stamp{utc.time_since_epoch() / 1us + log.through, log.log};
+    if (action == Action::raise) last_raise_[log.log] = stamp;
+    if (action != Action::raise) event.names = {last_raise_.at(log.log)};
     log.rows.push_back({.number = ++log.through,
+                        .tick = stamp.tick,
                         .kind = "alarm",
                         .body = nlohmann::json::array({to_json(event)}).dump()});
   }
 
-  void write(LogSegment& log, Action action, std::uint64_t cycle) const {
-    write(log, {point, {cycle}, action});
-  }
-
-  void shelve(LogSegment& log, std::uint64_t from, std::uint64_t until) const {
-    write(log, {.point = point,
-                .cycle = {from},
-                .action = Action::shelve,
-                .until = {until},
-                .from = {from},
-                .cycle_length = 10ms});
+  void shelve(LogSegment& log, std::uint64_t from, std::uint64_t until) {
+    write(log, Action::shelve, from, until);
   }
 
   // Only the backup's first `rows` arrive.
@@ -34,12 +39,11 @@ class ARestoreOfAlarms : public testing::Test {
     take(since);
     LoggedAlarms in_backup;
     in_backup.add(backup);
-    const RestoredAlarms restored{in_backup, at_gateways_, now.cycle, now.utc, now.cycle_length};
-    take(restored.clears());
+    now.utc = UtcTime{began_again + 10ms * now.cycle.value};
+    take(ends_of_restored_alarms(in_backup, at_gateways_, now));
     LogSegment sent = backup;
     sent.through = std::min(sent.through, rows);
     sent.rows.resize(static_cast<std::size_t>(sent.through));
-    restored.adapt(sent);
     take(sent);
   }
 
@@ -58,17 +62,18 @@ class ARestoreOfAlarms : public testing::Test {
   LogSegment backup{1};
   LogSegment since{2};
   ClockReadings now{{}, {}, {5000}, 10ms};
+  std::chrono::milliseconds began_again = 1h;
 
  private:
-  void take(LogSegment segment) {
-    std::erase_if(segment.rows, [&](const LedgerRow& row) {
-      return at_gateways_.versions.includes(segment.log, row.number);
-    });
+  void take(const LogSegment& segment) {
     at_gateways_.add(segment);
-    for (const LedgerRow& row : segment.rows) table_.add_entry(nlohmann::json::parse(row.body));
+    for (const LedgerRow& row : segment.rows) {
+      table_.add_entry(nlohmann::json::parse(row.body), {row.tick, segment.log});
+    }
     table_.refresh();
   }
 
+  std::map<LogId, LamportStamp> last_raise_;
   LoggedAlarms at_gateways_;
   AlarmTable table_;
 };
@@ -107,12 +112,12 @@ TEST_F(ARestoreOfAlarms, HidesNoLaterAlarmByAShelvingThatHasRunOut) {
   write(backup, Action::raise, 100);
   shelve(backup, 200, 360'200);
   write(since, Action::raise, 3000);
-  now.utc = UtcTime{2h};
   restore();
   EXPECT_THAT(listed(), testing::ElementsAre("100", "3000 active"));
 }
 
 TEST_F(ARestoreOfAlarms, BringsBackAShelvingIfTheCyclesHaveGoneOn) {
+  began_again = 0h;
   write(backup, Action::raise, 100);
   shelve(backup, 200, 360'200);
   write(since, Action::raise, 3000);
@@ -121,16 +126,17 @@ TEST_F(ARestoreOfAlarms, BringsBackAShelvingIfTheCyclesHaveGoneOn) {
 }
 
 TEST_F(ARestoreOfAlarms, JoinsAStopThatWasLearnedAgainIfTheCyclesKeptPaceWithTheClock) {
+  began_again = 0h;
   point = {AlarmKind::safe_stop, 2, {40}};
   write(backup, Action::raise, 40);
   write(backup, Action::acknowledge, 40);
   write(since, Action::raise, 40);
-  now.utc = UtcTime{50s};
   restore();
   EXPECT_THAT(listed(), testing::ElementsAre("40 active acknowledged"));
 }
 
 TEST_F(ARestoreOfAlarms, DropsNoShelvingForAStopThatMayHaveBeenLearnedAgain) {
+  began_again = 0h;
   write(backup, Action::raise, 100);
   shelve(backup, 200, 360'200);
   write(since, Action::raise, 3000);
@@ -142,7 +148,7 @@ TEST_F(ARestoreOfAlarms, DropsNoShelvingForAStopThatMayHaveBeenLearnedAgain) {
   EXPECT_THAT(listed(), testing::IsSupersetOf({"40 active shelved", "3000 active shelved"}));
 }
 
-TEST_F(ARestoreOfAlarms, ThatBrokeOffIsFinishedInTheSameEra) {
+TEST_F(ARestoreOfAlarms, ThatBrokeOffIsFinishedByTheNext) {
   write(backup, Action::raise, 6000);
   write(backup, Action::acknowledge, 6000);
   write(backup, Action::clear, 7000);

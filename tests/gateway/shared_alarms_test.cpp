@@ -219,6 +219,7 @@ TEST_F(AlarmsOfFourGateways, OneThatDoesNotHearTheArrayNeitherEndsNorTimesAShelv
              .action = AlarmEvent::Action::shelve,
              .until = leapt + 60'000,
              .from = leapt});
+  table.refresh();
   const Machine& cut_off = machines[3];
   const Snapshot seen =
       take_snapshot(cut_off.array.gateway.view(), cut_off.array.schedule, cut_off.array.now, {});
@@ -246,13 +247,10 @@ class AnAcknowledgedAlarmInABackup : public AlarmsOfFourGateways {
     LatestEntries at_gateways;
     for (const LogSegment& segment : backup_) history.add(segment);
     for (const LogSegment& segment : ledger()) at_gateways.add(segment);
-    const RestoredAlarms restored{history.alarms(), at_gateways.alarms, machines[0].array.cycle(),
-                                  machines[0].loop.utc(), 10ms};
-    call(0, "POST", "ledgers/accounts", restored.clears());
-    for (LogSegment segment : backup_) {
-      restored.adapt(segment);
-      call(0, "POST", "ledgers/accounts", segment);
-    }
+    const ClockReadings now{{}, machines[0].loop.utc(), machines[0].array.cycle(), 10ms};
+    call(0, "POST", "ledgers/accounts",
+         ends_of_restored_alarms(history.alarms(), at_gateways.alarms, now));
+    for (const LogSegment& segment : backup_) call(0, "POST", "ledgers/accounts", segment);
     pass(2s);
   }
 

@@ -78,14 +78,15 @@ TEST_F(UnitsAnHourApartInABlackout, KeepTheDateOfAStopIfTheyReturnTogether) {
   EXPECT_LE(error_ms, 200);
 }
 
-// The open bug MOOR-2.
-TEST_F(UnitsAnHourApartInABlackout, DISABLED_GetNoWrongDateFromAGatewayThatHasRestarted) {
+// MOOR-2.
+TEST_F(UnitsAnHourApartInABlackout, KeepTheDateOfAStopThoughTheGatewayHasRestarted) {
   const Json error_ms = error_ms_after(2 * hour_cycles, [&] {
     kill(0);
     array.for_unit(1, [](ScriptedArray::Replica& it) { it.offset_cycles = 2 * hour_cycles; });
     start(0);
   });
-  EXPECT_TRUE(error_ms.is_null() || error_ms <= 200) << error_ms;
+  ASSERT_FALSE(error_ms.is_null());
+  EXPECT_LE(error_ms, 200);
 }
 
 // The array's cycle is the higher of two, and would date this stop.

@@ -42,8 +42,9 @@ class AStoppedTurbine : public Site {
     ScriptedArray& array = machines[gateway].array;
     for (const TurbineId id : body["turbines"]) {
       stop_at_unit(id);
+      const Revision revision = array.replica(id, 0).report.newest.version.revision;
       for (ReplicaIndex index = 0; index < 2; ++index) {
-        array.answer({id, index}, Outcome::on_disk, Revision{5}, cycle_at(id) + 3);
+        array.answer({id, index}, Outcome::on_disk, revision, cycle_at(id) + 3);
       }
     }
     ASSERT_TRUE(until([&] { return answer->status == 200; }));
@@ -170,7 +171,7 @@ TEST_F(ALimitedTurbine, ThatIsAnHourAheadOfTheOthersGetsNoEntryForALimitThatTheT
 }
 
 // TALLY-3.
-TEST_F(ALimitedTurbine, DISABLED_ThatIsAnHourAheadGetsAnEntryIfTheTrailLacksItsLimit) {
+TEST_F(ALimitedTurbine, ThatIsAnHourAheadGetsAnEntryIfTheTrailLacksItsLimit) {
   order(0, "setpoints", {{"turbines", {0, 1}}, {"power_limit_w", 100'000}});
   pass(6s);
   order(0, "setpoints", {{"turbines", {0}}, {"power_limit_w", 300'000}});
@@ -178,6 +179,23 @@ TEST_F(ALimitedTurbine, DISABLED_ThatIsAnHourAheadGetsAnEntryIfTheTrailLacksItsL
   for (const TurbineId id : every_turbine(2)) limit_at_unit(id);
   restart_gateways();
   EXPECT_EQ(trail(1, "action=limit.found").size(), 1);
+}
+
+// PRESS-3. Gateway 1 learns of the order from the other, but cannot write it.
+TEST_F(ALimitedTurbine, GetsNoEntryFromAGatewayWhoseDiskHasYetToTakeItsOrder) {
+  kill(1);
+  order(0, "setpoints", {{"turbines", {0}}, {"power_limit_w", 100'000}, {"run", false}});
+  limit_at_unit(0);
+  start(1, /*waits=*/false);
+  std::optional<FullDisk> full_disk;
+  cut(0, 1);
+  pass(500ms);
+  full_disk.emplace();
+  heal();
+  pass(8s);
+  full_disk.reset();
+  pass(8s);
+  EXPECT_THAT(trail(0, "who=(unknown)"), testing::IsEmpty());
 }
 
 TEST_F(ALimitedTurbine, GetsOneEntryIfTheTrailLacksItsExportOrder) {

@@ -314,16 +314,14 @@ class LedgerRestore {
     }
     of_other_backups_ = history_.export_orders_of_other_backups(at_gateways);
     const auto [cycle, cycle_length] = cycle_and_length();
-    const gateway::RestoredAlarms alarms{history_.alarms(), at_gateways.alarms, cycle, wall_clock(),
-                                         cycle_length};
     gateway::LogSegment repeats = history_.repeats_of(at_gateways, wall_clock());
     history_.add_orphaned_tokens(at_gateways, repeats);
     history_.add_record_of_restore(at_gateways, repeats);
     send_ahead(repeats);
-    send_ahead(alarms.clears());
+    send_ahead(gateway::ends_of_restored_alarms(history_.alarms(), at_gateways.alarms,
+                                                {{}, wall_clock(), cycle, cycle_length}));
     for (gateway::LogSegment& segment : accounts_) {
       history_.drop_past(segment);
-      alarms.adapt(segment);
       keep_later_export_limit(segment);
       send("accounts", segment);
     }

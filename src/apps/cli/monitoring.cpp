@@ -246,7 +246,9 @@ void export_stop(const GatewayFlags& flags, const std::string& path) {
     if (gateway::HttpStatus{reply.status} != gateway::HttpStatus::ok) continue;
     if (cycles_in(reply.body).size() > had) fullest = std::move(reply.body);
   }
-  const auto as_csv = [&](auto json) { return gateway::recording_csv(cycles_in(json)); };
+  const auto as_csv = [&](auto json) {
+    return gateway::recording_csv(gateway::whole_recording(nlohmann::ordered_json::parse(json)));
+  };
   fmt::print("{}", flags.render(fullest, as_csv));
   if (const std::size_t count = cycles_in(fullest).size(); count < whole) {
     os::warn(fmt::format("no gateway that answers has more than {} of this stop's {} cycles", count,

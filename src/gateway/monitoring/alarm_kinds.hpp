@@ -82,7 +82,7 @@ inline constexpr auto alarm_traits = std::to_array<AlarmTraits>({
     {AlarmKind::plant_lost, "plant_lost", Subject::plant, Priority::high, 1s,
      "no samples from any turbine", "Check the plant's machine and its link."},
     {AlarmKind::host_lost, "host_lost", Subject::host, Priority::medium, 1s, "lost",
-     "Restore or replace the host. Its turbines run on two replicas, unless a spare stands in."},
+     "Restore or replace the host. A turbine runs only while it has two of its three replicas."},
     {AlarmKind::zone_lost, "zone_lost", Subject::zone, Priority::high, 1s, "every host lost",
      "Check the zone's power and switch. Losing any other host now stops turbines."},
     {AlarmKind::disk_failing, "disk_failing", Subject::host, Priority::medium, 1s,
@@ -142,6 +142,20 @@ inline constexpr auto alarm_traits = std::to_array<AlarmTraits>({
 
 constexpr const AlarmTraits& traits_of(AlarmKind kind) {
   return alarm_traits.at(static_cast<std::size_t>(kind));
+}
+
+// No turbine can tell a power cut from other ways to lose its machine, or its hosts all at once.
+constexpr std::string_view advice_on_stop(std::string_view cause) {
+  if (cause == "unproven") {
+    return "The plant's machine lost power, crashed or is new, and may have forgotten a trip. "
+           "Check "
+           "the turbine's own fault lamps and that nobody is working on it, and restart.";
+  }
+  if (cause == "watchdog" || cause == "no_majority") {
+    return "It lost its controllers, as after a power cut or a failed network. Check that its "
+           "hosts are back, and restart.";
+  }
+  return traits_of(AlarmKind::safe_stop).advice;
 }
 
 static_assert(std::ranges::all_of(alarm_traits, [](const AlarmTraits& it) {

@@ -4,7 +4,6 @@
 
 #include <boost/algorithm/string.hpp>
 
-#include "gateway/monitoring/alarm_era.hpp"
 #include "record/names.hpp"
 
 #include "config/typed_text.hpp"
@@ -37,6 +36,14 @@ const AlarmEvent* last_event(const Alarm& alarm, std::optional<AlarmEvent> Occur
   return last;
 }
 
+// A flood of stops may have several causes.
+std::string advice_on(const Alarm& alarm) {
+  if (alarm.traits().kind != AlarmKind::safe_stop) return std::string{alarm.traits().advice};
+  std::set<std::string_view> advice;
+  for (const Occurrence& one : alarm.occurrences) advice.insert(advice_on_stop(one.raised().note));
+  return fmt::to_string(fmt::join(advice, " Or: "));
+}
+
 }  // namespace
 
 std::string_view name_of(Priority priority) {
@@ -53,7 +60,7 @@ Json AlarmList::describe(const Alarm& alarm, const ClockReadings& now) const {
   for (const Occurrence& one : alarm.occurrences) {
     const auto& [kind, subject, stop] = one.raised().point;
     if (kind == AlarmKind::safe_stop) {
-      stops.push_back(fmt::format("{}-{}", subject, without_era(stop).value));
+      stops.push_back(fmt::format("{}-{}", subject, stop.value));
     }
     if (is_active && one.cleared && one.acknowledged) continue;
     if (traits.subject == Subject::turbine) turbines.insert(subject);
@@ -68,7 +75,7 @@ Json AlarmList::describe(const Alarm& alarm, const ClockReadings& now) const {
             {"state", state_of(alarm)},
             {"active", alarm.is_active()},
             {"message", message_of(alarm)},
-            {"advice", traits.advice},
+            {"advice", advice_on(alarm)},
             {"turbines", turbines},
             {"hosts", hosts},
             {"stops", stops},
@@ -80,10 +87,10 @@ Json AlarmList::describe(const Alarm& alarm, const ClockReadings& now) const {
   if (const AlarmEvent* event = last_event(alarm, &Occurrence::acknowledged)) {
     json["acknowledged"] = {{"by", event->by}, {"utc_ms", milliseconds_of(event->utc)}};
   }
-  if (const AlarmEvent* event = table_.shelf_of(alarm, now)) {
-    json["shelved"] = {{"by", event->by},
-                       {"reason", event->note},
-                       {"until_utc_ms", milliseconds_of(now.utc_of(event->until))}};
+  if (const Shelving* shelving = table_.shelf_of(alarm, now)) {
+    json["shelved"] = {{"by", shelving->made.by},
+                       {"reason", shelving->made.note},
+                       {"until_utc_ms", milliseconds_of(now.utc_of(shelving->until))}};
   }
   return json;
 }
@@ -169,8 +176,8 @@ std::string AlarmList::words_of(const Alarm& alarm, const ClockReadings& now) co
     words += fmt::format("{} {} ", name_of_subject(point), point.subject);
     if (one.acknowledged) words += one.acknowledged->by + ' ';
   }
-  if (const AlarmEvent* event = table_.shelf_of(alarm, now))
-    words += event->by + ' ' + event->note + ' ';
+  if (const Shelving* shelving = table_.shelf_of(alarm, now))
+    words += shelving->made.by + ' ' + shelving->made.note + ' ';
   return folded(words);
 }
 
@@ -195,7 +202,7 @@ std::vector<const Alarm*> AlarmList::select(AlarmQuery::Show show, const ClockRe
 SharedAlarms::SharedAlarms(Ledger& ledger, const ArrayConfig& config, const SiteNames& names)
     : ledger_(ledger), list_(table_, config, names) {
   ledger.subscribe(alarm_events_kind,
-                   [this](const LedgerEntry& entry) { table_.add_entry(entry.body); });
+                   [this](const LedgerEntry& entry) { table_.add_entry(entry.body, entry.stamp); });
 }
 
 void SharedAlarms::refresh() {

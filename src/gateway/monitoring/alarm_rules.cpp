@@ -1,6 +1,7 @@
 #include "gateway/monitoring/alarm_rules.hpp"
 
 #include <algorithm>
+#include <boost/range/iterator_range_core.hpp>
 #include <utility>
 
 #include "record/names.hpp"
@@ -25,6 +26,10 @@ constexpr Duration longest_review_gap = 1s;
 // Nor that a fault lasted. It counts this much, so that pause after pause hides no fault for good.
 constexpr Duration counted_of_a_pause = 200ms;
 
+// A host measures its load over half a second, and counts a stall as busy time. So after a stall,
+// its figures say nothing of its headroom until it has caught up and measured afresh.
+constexpr Duration load_settling = 2s;
+
 Evaluation abnormal_if(bool is_wrong) {
   return is_wrong ? Evaluation::abnormal : Evaluation::normal;
 }
@@ -34,7 +39,10 @@ Evaluation unless(bool is_explained, Evaluation evaluation) {
   return is_explained && evaluation == Evaluation::abnormal ? Evaluation::unknown : evaluation;
 }
 
-Evaluation as_known(AlarmKind kind, Evaluation evaluation, bool misses_stops) {
+Evaluation as_known(AlarmKind kind, Evaluation evaluation, bool misses_stops, bool is_just_back) {
+  if (is_just_back && kind == AlarmKind::low_headroom && evaluation == Evaluation::abnormal) {
+    return Evaluation::normal;
+  }
   if (misses_stops && kind == AlarmKind::frequent_stops && evaluation == Evaluation::normal) {
     return Evaluation::unknown;
   }
@@ -73,9 +81,22 @@ bool is_released(const AlarmPoint& point, const Snapshot& snapshot) {
          (since > 0 || since < -longest_lag_cycles);
 }
 
-// Whether this gateway has seen all well since the occurrence began.
+// Whether this gateway has seen all well since the occurrence began. One whose cycle has yet to
+// come is from before the cycles went back.
 bool was_well_since(const Occurrence& occurrence, Cycle normal_at, const ClockReadings& now) {
-  return normal_at > occurrence.raised().cycle && normal_at < now.cycle;
+  const Cycle began = occurrence.raised().from;
+  return normal_at != Cycle{} && normal_at < now.cycle &&
+         (normal_at > began || began - now.cycle > longest_lag_cycles);
+}
+
+// The raise by which this run of a gateway holds the occurrence open, or null.
+const AlarmEvent* own_raise_in(const Occurrence& occurrence, std::uint16_t self,
+                               const std::optional<std::pair<Cycle, UtcTime>>& own) {
+  const auto found = std::ranges::find_if(occurrence.raises, [&](const AlarmEvent& raise) {
+    return raise.gateway == self && own == std::pair{raise.cycle, raise.utc};
+  });
+  return found != occurrence.raises.end() && occurrence.raised_by.contains(self) ? &*found
+                                                                                 : nullptr;
 }
 
 // Whether the table shows that all was seen well. A gateway that never saw the fault may be unable
@@ -280,10 +301,10 @@ std::vector<AlarmEvent> AlarmDebouncer::review(const Snapshot& snapshot,
     const bool has_gone_back =
         std::exchange(last_cycle_, now.cycle) - now.cycle > longest_lag_cycles;
     if (has_gone_back || snapshot.is_cycle_confirmed()) {
-      events = table_.shelving_ends(now, first_heard_, has_gone_back);
+      events = table_.shelves().ends(now, first_heard_, has_gone_back);
     }
   }
-  raise_stops(snapshot, events);
+  raise_stops(snapshot, gateways.is_catching_up, events);
   if (now.local >= *quiet_until_) raise_points(now, gateways, events);
   for (AlarmEvent& event : events) {
     if (event.point.kind == AlarmKind::network_failed &&
@@ -316,8 +337,11 @@ void AlarmDebouncer::evaluate_all(const AlarmRules& rules, const ClockReadings& 
     evaluations.resize(rules.count(traits.subject));
     for (AlarmPoint point{traits.kind}; point.subject < evaluations.size(); ++point.subject) {
       TimedEvaluation& current = evaluations[point.subject];
-      const Evaluation evaluation = as_known(point.kind, rules.evaluate(point), misses_stops);
       if (current.evaluation == Evaluation::unknown) current.watched_from = now.cycle;
+      const bool is_just_back =
+          std::abs(now.cycle - current.watched_from) < load_settling / now.cycle_length;
+      const Evaluation evaluation =
+          as_known(point.kind, rules.evaluate(point), misses_stops, is_just_back);
       if (was_paused) current.since += gap - counted_of_a_pause;
       if (std::exchange(current.evaluation, evaluation) != evaluation) current.since = now.local;
       if (was_paused && evaluation == Evaluation::normal) current.since = now.local;
@@ -329,8 +353,11 @@ void AlarmDebouncer::evaluate_all(const AlarmRules& rules, const ClockReadings& 
 }
 
 // A stop whose alarm has ended can come back, from a turbine's old disk or with a cycle's number
-// that is used again. It is then a new occurrence.
-void AlarmDebouncer::raise_stops(const Snapshot& snapshot, std::vector<AlarmEvent>& events) {
+// that is used again. It is then a new occurrence. A gateway that is catching up lists no alarms,
+// and may be about to learn of this one.
+void AlarmDebouncer::raise_stops(const Snapshot& snapshot, bool is_catching_up,
+                                 std::vector<AlarmEvent>& events) {
+  if (is_catching_up) return;
   const ClockReadings& now = snapshot.clocks;
   const auto raise = [&](const AlarmPoint& point, Cycle cycle, const Latch& latch) {
     const std::string reason = describe(latch.reason, schedule_.config.signals);
@@ -341,9 +368,13 @@ void AlarmDebouncer::raise_stops(const Snapshot& snapshot, std::vector<AlarmEven
          .cycle = cycle,
          .action = AlarmEvent::Action::raise,
          .utc = is_recent ? now.utc_of(cycle) : now.utc,
-         .note = std::string{name_of(latch.cause)} + (reason.empty() ? "" : ": " + reason)});
+         .note = std::string{name_of(latch.cause)} + (reason.empty() ? "" : ": " + reason),
+         .from = now.cycle,
+         .cycle_length = now.cycle_length});
   };
-  for (const auto& [point, latch] : std::exchange(new_stops_, {})) raise(point, point.stop, latch);
+  for (const auto& [point, latch] : std::exchange(new_stops_, {})) {
+    if (!table_.has_events(point)) raise(point, point.stop, latch);
+  }
 
   auto before = std::exchange(unalarmed_since_, {});
   for (std::size_t id = 0; id < snapshot.turbines.size(); ++id) {
@@ -356,76 +387,109 @@ void AlarmDebouncer::raise_stops(const Snapshot& snapshot, std::vector<AlarmEven
     if (now.local - since < returned_stop_delay) {
       unalarmed_since_.emplace(point, since);
     } else {
-      raise(point, table_.next_cycle(point, now.cycle), latch);
+      raise(point, table_.unused_cycle(point, now.cycle), latch);
     }
   }
 }
 
 void AlarmDebouncer::raise_points(const ClockReadings& now, const GatewayStates& gateways,
-                                  std::vector<AlarmEvent>& events) const {
-  const std::uint16_t self = gateways.self;
+                                  std::vector<AlarmEvent>& events) {
   for (const AlarmTraits& traits : alarm_traits) {
     const auto& evaluations = evaluations_.at(static_cast<std::size_t>(traits.kind));
     for (AlarmPoint point{traits.kind}; point.subject < evaluations.size(); ++point.subject) {
-      if (!has_lasted(point, Evaluation::abnormal, now.local)) continue;
-      const auto active = table_.active().find(point);
-      if (active != table_.active().end() && active->second.raised_by.contains(self)) continue;
-      const TimedEvaluation& seen = evaluations[point.subject];
-      if (active != table_.active().end() &&
-          (is_recorded_as_over(active->second, self) ||
-           was_well_since(active->second, seen.normal_at, now))) {
-        raise_anew(active->second, now, self, events);
-        continue;
+      if (has_lasted(point, Evaluation::abnormal, now.local)) {
+        raise_point(point, now, gateways, events);
       }
-      // An earlier occurrence, of which only an absent gateway knows, had ended when all was last
-      // well. It may also have ended while this one was not watching, and is then taken to have.
-      const Cycle ended = active == table_.active().end()
-                              ? std::max(seen.normal_at, seen.watched_from)
-                              : seen.normal_at;
-      if (ended != Cycle{} && ended < now.cycle && table_.next_cycle(point, ended) == ended) {
-        clear_for_absent({point, ended, AlarmEvent::Action::clear, self, now.utc_of(ended)},
-                         gateways, events);
-      }
-      events.push_back(
-          {point, table_.next_cycle(point, now.cycle), AlarmEvent::Action::raise, self, now.utc});
     }
   }
 }
 
-// All was seen to be well since the occurrence began, so what this gateway sees is another fault.
-// Those who have yet to clear the first may have lost sight of it. Any who see a fault raise again.
-void AlarmDebouncer::raise_anew(const Occurrence& earlier, const ClockReadings& now,
-                                std::uint16_t self, std::vector<AlarmEvent>& events) const {
-  const AlarmPoint& point = earlier.raised().point;
-  const Cycle cycle = table_.next_cycle(point, now.cycle);
-  for (const std::uint16_t raiser : earlier.raised_by) {
-    events.push_back({point, cycle, AlarmEvent::Action::clear, raiser, now.utc});
+// A gateway that sees a fault holds one occurrence open, and leaves the point's others. It begins
+// with the latest, unless that one was seen to end. If another gateway raises a later one while
+// this one is watching, the two are the same fault, and it says so by naming both. If it was not
+// watching, it cannot vouch for that, and moves to the later.
+void AlarmDebouncer::raise_point(const AlarmPoint& point, const ClockReadings& now,
+                                 const GatewayStates& gateways, std::vector<AlarmEvent>& events) {
+  TimedEvaluation& seen = evaluations_.at(static_cast<std::size_t>(point.kind))[point.subject];
+  const std::uint16_t self = gateways.self;
+  const auto active = boost::make_iterator_range(table_.active().equal_range(point));
+  const auto raise = [&](std::vector<LamportStamp> names) {
+    const Cycle cycle = table_.unused_cycle(point, now.cycle);
+    events.push_back({.point = point,
+                      .cycle = cycle,
+                      .gateway = self,
+                      .utc = now.utc,
+                      .from = now.cycle,
+                      .cycle_length = now.cycle_length,
+                      .names = std::move(names)});
+    seen.own_raise = {cycle, now.utc};
+    seen.normal_at = {};
+  };
+  if (active.empty()) return raise({});
+  const Occurrence& latest = active.back().second;
+  const auto held = std::ranges::find_if(active, [&](const auto& each) {
+    return own_raise_in(each.second, self, seen.own_raise) != nullptr;
+  });
+  if (held == active.end()) {
+    const bool goes_on = latest.raised_by.contains(self) && seen.normal_at == Cycle{};
+    if (goes_on ||
+        (!is_recorded_as_over(latest, self) && !was_well_since(latest, seen.normal_at, now))) {
+      return raise({latest.raised().stamp});
+    }
+    // Those who have yet to clear it may have lost sight of it. Any who see a fault raise again.
+    for (const std::uint16_t raiser : latest.raised_by) {
+      events.push_back(latest.answer(AlarmEvent::Action::clear, raiser, now));
+    }
+    return raise({});
   }
-  events.push_back({point, cycle + 1, AlarmEvent::Action::raise, self, now.utc});
+  const Occurrence& own = held->second;
+  const AlarmEvent& own_raise = *own_raise_in(own, self, seen.own_raise);
+  if (&own != &latest && are_of_one_count(own_raise, latest.raised())) {
+    const bool has_watched = std::max(seen.watched_from, own_raise.from) <= latest.raised().from;
+    if (has_watched) return raise({own.raised().stamp, latest.raised().stamp});
+    return raise({latest.raised().stamp});
+  }
+  for (const auto& [same_point, other] : active) {
+    if (&other != &own) leave(other, false, now, gateways, events);
+  }
 }
 
 void AlarmDebouncer::clear_points(const Snapshot& snapshot, const GatewayStates& gateways,
                                   std::vector<AlarmEvent>& events) const {
   const ClockReadings& now = snapshot.clocks;
   for (const auto& [point, occurrence] : table_.active()) {
-    const bool is_stop = point.kind == AlarmKind::safe_stop;
-    if (is_stop ? !is_released(point, snapshot)
-                : !has_lasted(point, Evaluation::normal, now.local)) {
-      continue;
-    }
-    AlarmEvent clear{point, table_.next_cycle(point, now.cycle), AlarmEvent::Action::clear,
-                     gateways.self, now.utc};
-    bool clears_any = false;
-    for (const std::uint16_t raiser : occurrence.raised_by) {
-      if (is_stop || raiser == gateways.self || raiser >= gateways.is_up.size()) {
-        clear.gateway = raiser;
-        events.emplace_back(clear).is_own = !is_stop && raiser == gateways.self;
-        clears_any = true;
-      } else if (is_absent(raiser, gateways) && !would_raise_again(raiser, point, gateways)) {
-        clears_any = true;
+    if (point.kind != AlarmKind::safe_stop) {
+      if (has_lasted(point, Evaluation::normal, now.local)) {
+        leave(occurrence, true, now, gateways, events);
+      }
+    } else if (is_released(point, snapshot)) {
+      for (const std::uint16_t raiser : occurrence.raised_by) {
+        events.push_back(occurrence.answer(AlarmEvent::Action::clear, raiser, now));
       }
     }
-    if (clears_any && !is_stop) clear_for_absent(clear, gateways, events);
+  }
+}
+
+// A gateway that is down or cut off cannot clear what it raised, so another does that for it. That
+// includes a raise which has yet to arrive, and would otherwise open this occurrence again.
+void AlarmDebouncer::leave(const Occurrence& occurrence, bool is_seen_over,
+                           const ClockReadings& now, const GatewayStates& gateways,
+                           std::vector<AlarmEvent>& events) const {
+  const auto clear = [&](std::uint16_t gateway) -> AlarmEvent& {
+    return events.emplace_back(occurrence.answer(AlarmEvent::Action::clear, gateway, now));
+  };
+  bool clears_any = false;
+  for (const std::uint16_t raiser : occurrence.raised_by) {
+    if (raiser == gateways.self || raiser >= gateways.is_up.size()) {
+      clear(raiser).is_own = is_seen_over && raiser == gateways.self;
+      clears_any = true;
+    } else if (is_absent(raiser, gateways) &&
+               !would_raise_again(raiser, occurrence.raised().point, gateways)) {
+      clears_any = true;
+    }
+  }
+  for (std::uint16_t gateway = 0; clears_any && gateway < gateways.is_up.size(); ++gateway) {
+    if (is_absent(gateway, gateways)) clear(gateway);
   }
 }
 
@@ -441,17 +505,7 @@ void AlarmDebouncer::record_all_well(const ClockReadings& now, std::uint16_t sel
     }
     const Cycle normal_at = evaluations[point.subject].normal_at;
     if (!was_well_since(occurrence, normal_at, now)) continue;
-    const AlarmEvent clear{point, normal_at, AlarmEvent::Action::clear, self, now.utc};
-    events.emplace_back(clear).is_own = true;
-  }
-}
-
-// A gateway that is down or cut off cannot clear what it raised, so another does that for it. That
-// includes a raise which has yet to arrive, and would otherwise join this occurrence to the next.
-void AlarmDebouncer::clear_for_absent(AlarmEvent clear, const GatewayStates& gateways,
-                                      std::vector<AlarmEvent>& events) const {
-  for (clear.gateway = 0; clear.gateway < gateways.is_up.size(); ++clear.gateway) {
-    if (is_absent(clear.gateway, gateways)) events.push_back(clear);
+    events.emplace_back(occurrence.answer(AlarmEvent::Action::clear, self, now)).is_own = true;
   }
 }
 
@@ -467,10 +521,11 @@ bool AlarmDebouncer::is_absent(std::uint16_t gateway, const GatewayStates& gatew
 bool AlarmDebouncer::would_raise_again(std::uint16_t raiser, const AlarmPoint& point,
                                        const GatewayStates& gateways) const {
   const auto has_lost = [&](std::size_t one, std::size_t other) {
-    const auto lost =
-        table_.active().find({AlarmKind::gateway_lost, static_cast<std::uint16_t>(other)});
-    return lost != table_.active().end() &&
-           lost->second.raised_by.contains(static_cast<std::uint16_t>(one));
+    const auto [first, end] =
+        table_.active().equal_range({AlarmKind::gateway_lost, static_cast<std::uint16_t>(other)});
+    return std::any_of(first, end, [&](const auto& lost) {
+      return lost.second.raised_by.contains(static_cast<std::uint16_t>(one));
+    });
   };
   std::vector<bool> is_reached = gateways.is_up;
   for (std::size_t hop = 2; hop < is_reached.size(); ++hop) {

@@ -77,23 +77,27 @@ class AlarmDebouncer {
   struct TimedEvaluation {
     Evaluation evaluation = Evaluation::unknown;
     LocalTime since;
-    Cycle normal_at;     // the latest that was followed by a whole off-delay of being normal
+    // The latest that was followed by a whole off-delay of being normal, since this one's last
+    // raise.
+    Cycle normal_at;
     Cycle watched_from;  // the first since it was last unknown
+    std::optional<std::pair<Cycle, UtcTime>>
+        own_raise;  // tells the last from any of an earlier run
   };
 
   [[nodiscard]] bool may_miss_stops(const ClockReadings& now, const GatewayStates& gateways) const;
   void evaluate_all(const AlarmRules& rules, const ClockReadings& now, bool misses_stops);
-  void raise_stops(const Snapshot& snapshot, std::vector<AlarmEvent>& events);
+  void raise_stops(const Snapshot& snapshot, bool is_catching_up, std::vector<AlarmEvent>& events);
   void raise_points(const ClockReadings& now, const GatewayStates& gateways,
-                    std::vector<AlarmEvent>& events) const;
-  void raise_anew(const Occurrence& earlier, const ClockReadings& now, std::uint16_t self,
-                  std::vector<AlarmEvent>& events) const;
+                    std::vector<AlarmEvent>& events);
+  void raise_point(const AlarmPoint& point, const ClockReadings& now, const GatewayStates& gateways,
+                   std::vector<AlarmEvent>& events);
+  void leave(const Occurrence& occurrence, bool is_seen_over, const ClockReadings& now,
+             const GatewayStates& gateways, std::vector<AlarmEvent>& events) const;
   void clear_points(const Snapshot& snapshot, const GatewayStates& gateways,
                     std::vector<AlarmEvent>& events) const;
   void record_all_well(const ClockReadings& now, std::uint16_t self,
                        std::vector<AlarmEvent>& events) const;
-  void clear_for_absent(AlarmEvent clear, const GatewayStates& gateways,
-                        std::vector<AlarmEvent>& events) const;
   [[nodiscard]] bool is_absent(std::uint16_t gateway, const GatewayStates& gateways) const;
   [[nodiscard]] bool would_raise_again(std::uint16_t raiser, const AlarmPoint& point,
                                        const GatewayStates& gateways) const;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/actuator/black_box.hpp"
 #include "gateway/link/shown_readings.hpp"
 #include "gateway/monitoring/signals.hpp"
 #include "gateway/orders/setpoints.hpp"
@@ -25,6 +26,8 @@ constexpr Duration dedup_period = 1min;
 
 constexpr std::array event_kinds{"leader",       "missed", "setpoint", "restart",
                                  "ride_through", "deputy", "moved",    "law"};
+
+constexpr std::array recording_parts{"lead_in", "cycles", "run_down"};
 
 // An entry is stored as a JSON list of these, not as a frame, whose format may change.
 constexpr std::array columns{"cycle",
@@ -72,6 +75,11 @@ std::string cell_of(const Json& value) {
 
 Readings readings_of(auto... values) { return {static_cast<float>(values)...}; }
 
+// A unit that has lost its majority may still pass on its turbine's samples, but not its limits.
+bool has_unknown_limit(const TurbineView& turbine) {
+  return turbine.is_measured() && !turbine.has_setpoints;
+}
+
 // An unheard turbine may be at full power, and so may one that runs with a bad reading of it. One
 // whose samples do not reach its unit has stopped.
 Readings readings_of(const Snapshot& snapshot) {
@@ -83,7 +91,9 @@ Readings readings_of(const Snapshot& snapshot) {
     return no_readings;
   const std::int64_t limit_w =
       std::min(snapshot.summary.power_limit_w, snapshot.export_limit.target_w.value_or(INT64_MAX));
-  return readings_of(*snapshot.flow_mm_s, 0, 0, snapshot.summary.power_w, limit_w,
+  const bool is_limit_known = std::ranges::none_of(snapshot.turbines, has_unknown_limit);
+  return readings_of(*snapshot.flow_mm_s, 0, 0, snapshot.summary.power_w,
+                     is_limit_known ? static_cast<float>(limit_w) : NAN,
                      snapshot.summary.commanded);
 }
 
@@ -91,7 +101,8 @@ Readings readings_of(const TurbineView& turbine) {
   const ShownReadings it{turbine};
   if (!it.flow_mm_s || !it.speed_urad_s || !it.pitch_mdeg || !it.power_w) return no_readings;
   return readings_of(*it.flow_mm_s, *it.speed_urad_s, *it.pitch_mdeg, *it.power_w,
-                     power_limit_of(turbine), 0);
+                     has_unknown_limit(turbine) ? NAN : static_cast<float>(power_limit_of(turbine)),
+                     0);
 }
 
 // The count starts again with the turbine's interface.
@@ -191,9 +202,9 @@ Json read_events(Database& database, const EventQuery& query, const Timeline& ti
 
 void record_stop(Database& database, TurbineId turbine, const Latch& latch,
                  const SignalCatalog& catalog, HistoryPlace place) {
-  database.execute("INSERT OR IGNORE INTO stops VALUES (?, ?, ?, ?, ?, ?)", turbine,
+  database.execute("INSERT OR IGNORE INTO stops VALUES (?, ?, ?, ?, ?, ?, ?)", turbine,
                    latch.since.value, name_of(latch.cause), place.at.count(), place.is_dated,
-                   describe(latch.reason, catalog));
+                   describe(latch.reason, catalog), place.counted_from.count());
 }
 
 void record_black_box_entry(Database& database, TurbineId turbine, const BlackBoxEntry& entry) {
@@ -207,21 +218,37 @@ void record_signals(Database& database, TurbineId turbine, const SignalValues& v
                    recorded_json(values, catalog).dump());
 }
 
-Json read_recording(Database& database, TurbineId turbine, Cycle since) {
-  Json cycles = Json::array();
+Json read_recording(Database& database, TurbineId turbine, Cycle since, Duration cycle_length) {
+  constexpr std::int64_t dense = limits::recorded_cycles;
+  const std::int64_t step = std::max<std::int64_t>(BlackBox::coarse_period / cycle_length, 1);
+  const std::int64_t stopped = since - Cycle{};
+  Json parts;
+  for (const char* part : recording_parts) parts[part] = Json::array();
   for (const auto& [text, signals] : database.query<std::string, std::string>(
            "SELECT list, coalesce(fields, '{}') FROM moments LEFT JOIN signals "
            "USING (turbine, cycle) WHERE turbine = ? AND cycle BETWEEN ? AND ? ORDER BY cycle",
-           turbine, (since - limits::recorded_cycles).value,
-           (since + limits::recorded_cycles).value)) {
+           turbine, stopped - dense - BlackBox::lead_in_entries * step,
+           stopped + dense + BlackBox::most_run_down_entries * step)) {
     const Json values = Json::parse(text);
-    Json& entry = cycles.emplace_back();
+    const std::int64_t offset = values.at(0).get<std::int64_t>() - stopped;
+    // Other cycles than these are from the recording of another stop.
+    if (std::abs(offset) > dense && (stopped + offset) % step != 0) continue;
+    const char* part = offset < -dense ? "lead_in" : offset > dense ? "run_down" : "cycles";
+    Json& entry = parts[part].emplace_back();
     for (std::size_t position = 0; position < std::min(values.size(), columns.size()); ++position) {
       entry[columns.at(position)] = values[position];
     }
     entry.update(Json::parse(signals));
   }
-  return cycles;
+  return parts;
+}
+
+Json whole_recording(const Json& stop) {
+  Json all = Json::array();
+  for (const char* part : recording_parts) {
+    for (const Json& entry : stop.value(part, Json::array())) all.push_back(entry);
+  }
+  return all;
 }
 
 std::string recording_csv(const Json& cycles) {
@@ -281,7 +308,7 @@ HistoryBatch EventExtractor::take(const Snapshot& snapshot) {
     batch_.readings.push_back(readings_of(turbine));
     const UnitCount count{turbine.cycle,
                           leader_of(turbine) ? turbine.newest.version.generation : Cycle{}};
-    if (turbine.is_measured()) counts_[id].observe(count, snapshot.clocks);
+    if (turbine.is_measured()) batch_.units_heard[id] = count;
     if (is_apart(turbine.cycle, snapshot.clocks)) {
       batch_.units_apart[id] = count;
     } else if (leader_of(turbine)) {
@@ -298,11 +325,6 @@ HistoryBatch EventExtractor::take(const Snapshot& snapshot) {
       batch_.events.push_back({id, "restart", turbine.sample.cycle, nlohmann::json::object()});
     }
     last_measured_[id] = turbine;
-  }
-  for (const auto& [id, latch] : batch_.stops) {
-    if (const auto count =
-            counts_[id].of(latch.since, batch_.units_apart.contains(id), snapshot.clocks))
-      batch_.counts_of_stops[{id, latch.since}] = *count;
   }
   if (snapshot.clocks.local >= forget_at_) {
     forget_at_ = snapshot.clocks.local + dedup_period;

@@ -13,8 +13,8 @@
 #include <vector>
 
 #include "core/wire/frames.hpp"
-#include "gateway/monitoring/own_counts.hpp"
 #include "gateway/monitoring/snapshot.hpp"
+#include "gateway/monitoring/timeline.hpp"
 #include "gateway/monitoring/trends.hpp"
 
 namespace tidal::gateway {
@@ -33,6 +33,7 @@ struct TurbineEvent {
 struct HistoryPlace {
   HistoryTime at{};
   bool is_dated = true;
+  HistoryTime counted_from{};  // for a stop, the time of the anchor that dates it
 };
 
 // Sets "utc_ms". If that is null, it adds "first_seen_utc_ms".
@@ -62,10 +63,14 @@ void record_black_box_entry(Database& database, TurbineId turbine, const BlackBo
 void record_signals(Database& database, TurbineId turbine, const SignalValues& values,
                     const SignalCatalog& catalog);
 
-// The list of cycles in /api/v1/stops/{stop}.
-nlohmann::ordered_json read_recording(Database& database, TurbineId turbine, Cycle since);
+// The `lead_in`, `cycles` and `run_down` of /api/v1/stops/{stop}.
+nlohmann::ordered_json read_recording(Database& database, TurbineId turbine, Cycle since,
+                                      Duration cycle_length);
 
-// That list, with a header line.
+// Those three of a stop, as one list.
+nlohmann::ordered_json whole_recording(const nlohmann::ordered_json& stop);
+
+// Such a list, with a header line.
 std::string recording_csv(const nlohmann::ordered_json& cycles);
 
 // All that is to be recorded of one snapshot.
@@ -79,7 +84,7 @@ struct HistoryBatch {
   bool is_cycle_heard = true;  // or else the cycle in `clocks` is only counted on
   std::vector<std::pair<TurbineId, SignalValues>> signals{};  // of the black box
   std::map<TurbineId, UnitCount> units_apart{};
-  std::map<std::pair<TurbineId, Cycle>, UnitCount> counts_of_stops{};  // see OwnCounts
+  std::map<TurbineId, UnitCount> units_heard{};
 };
 
 class EventExtractor {
@@ -106,7 +111,6 @@ class EventExtractor {
   HistoryBatch batch_;
   std::map<TurbineId, NewestStops> newest_stops_;
   std::vector<TurbineView> last_measured_;
-  std::map<TurbineId, OwnCounts> counts_;
 
   // Turbines repeat these for as long as they are stopped.
   std::set<std::pair<TurbineId, Cycle>> stops_seen_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/actuator/black_box.hpp"
 #include "gateway/http/event_loop.hpp"
 #include "gateway/monitoring/events.hpp"
 
@@ -14,7 +15,7 @@ using Json = History::Json;
 using std::chrono::floor;
 
 // Events are found by time, not by turbine, so that writing them touches few pages.
-constexpr std::array<std::string_view, 3> migrations{R"(
+constexpr std::array<std::string_view, 4> migrations{R"(
   CREATE TABLE trends (step INT, at INT, first INT, means BLOB, PRIMARY KEY (step, at, first));
   CREATE TABLE events (kind TEXT, at INT, turbine INT, cycle INT, details TEXT,
                        PRIMARY KEY (kind, at, turbine)) WITHOUT ROWID;
@@ -27,10 +28,14 @@ constexpr std::array<std::string_view, 3> migrations{R"(
   ALTER TABLE stops ADD COLUMN is_dated INT NOT NULL DEFAULT 1)",
                                                      R"(
   ALTER TABLE stops ADD COLUMN reason TEXT NOT NULL DEFAULT '';
-  CREATE TABLE signals (turbine INT, cycle INT, fields TEXT, PRIMARY KEY (turbine, cycle)))"};
+  CREATE TABLE signals (turbine INT, cycle INT, fields TEXT, PRIMARY KEY (turbine, cycle)))",
+                                                     R"(
+  ALTER TABLE stops ADD COLUMN counted_from INT NOT NULL DEFAULT 0;
+  CREATE TABLE unit_anchors (turbine INT, generation INT, cycle INT, at INT,
+                             PRIMARY KEY (turbine, generation)))"};
 
 constexpr std::int64_t stops_kept = 4'000;
-constexpr std::int64_t stops_kept_with_signals = 1'000;  // 64 signals take 400 kB for each
+constexpr std::int64_t stops_kept_with_signals = 1'000;  // 64 signals take up to 600 kB for each
 constexpr std::int64_t stops_shown = 1'000;
 constexpr std::int64_t anchors_kept = 100'000;
 constexpr Duration pruning_period = 1min;
@@ -48,26 +53,19 @@ void prune(Database& database) {
         rows);
   };
   keep_newest("stops", stops_kept);
-  keep_newest("moments", stops_kept * (2 * limits::recorded_cycles + 1));
-  keep_newest("signals", stops_kept_with_signals * (2 * limits::recorded_cycles + 1));
+  keep_newest("moments", stops_kept * BlackBox::entries_per_stop);
+  keep_newest("signals", stops_kept_with_signals * BlackBox::entries_per_stop);
   keep_newest("anchors", anchors_kept);
+  keep_newest("unit_anchors", anchors_kept);
 }
 
 Json column_of(const Trend& trend, Quantity quantity) {
   Json column = Json::array();
   for (const Readings& means : trend.means) {
-    column.push_back(
-        is_gap(means) ? Json{} : Json(std::llround(means.at(static_cast<std::size_t>(quantity)))));
+    const float mean = means.at(static_cast<std::size_t>(quantity));
+    column.push_back(is_gap(means) || std::isnan(mean) ? Json{} : Json(std::llround(mean)));
   }
   return column;
-}
-
-// None if the array's cycles are to date this one.
-std::optional<UnitCount> own_count_in(const HistoryBatch& batch, TurbineId turbine, Cycle cycle) {
-  const auto of_stop = batch.counts_of_stops.find({turbine, cycle});
-  if (of_stop != batch.counts_of_stops.end()) return of_stop->second;
-  const auto apart = batch.units_apart.find(turbine);
-  return apart != batch.units_apart.end() ? std::optional{apart->second} : std::nullopt;
 }
 
 }  // namespace
@@ -102,12 +100,14 @@ void History::write(std::vector<HistoryBatch> batches) {
   const ClockReadings now = batches.back().clocks;
   Database& database = open(now).database;
   Timeline& timeline = open(now).timeline;
+  UnitAnchors& anchors = open(now).anchors;
   timeline.revise_downtime(now);
   const auto place_of = [&](const HistoryBatch& batch, TurbineId turbine,
                             Cycle cycle) -> HistoryPlace {
-    const std::optional<UnitCount> own = own_count_in(batch, turbine, cycle);
-    const std::optional<HistoryTime> at =
-        own ? timeline.of(cycle, *own, batch.clocks) : timeline.of(cycle, now);
+    const auto apart = batch.units_apart.find(turbine);
+    const std::optional<HistoryTime> at = apart != batch.units_apart.end()
+                                              ? timeline.of(cycle, apart->second, batch.clocks)
+                                              : timeline.of(cycle, now);
     return {at.value_or(timeline.present(now)), at.has_value()};
   };
   ClockReadings heard = now;
@@ -121,7 +121,8 @@ void History::write(std::vector<HistoryBatch> batches) {
         record_event(database, event, place_of(batch, event.turbine, event.cycle));
       }
       for (const auto& [turbine, latch] : batch.stops) {
-        record_stop(database, turbine, latch, catalog_, place_of(batch, turbine, latch.since));
+        const HistoryPlace place = anchors.place_of_stop(turbine, latch.since, batch);
+        record_stop(database, turbine, latch, catalog_, place);
       }
       for (const auto& [turbine, entry] : batch.black_box) {
         record_black_box_entry(database, turbine, entry);
@@ -130,6 +131,7 @@ void History::write(std::vector<HistoryBatch> batches) {
         record_signals(database, turbine, values, catalog_);
       }
     }
+    anchors.record(batches.back());
     record_second(database, floor<Seconds>(timeline.present(now)), snapshots);
     if (now.local < prune_at_) return;
     prune_at_ = now.local + pruning_period;
@@ -144,7 +146,7 @@ void History::write(std::vector<HistoryBatch> batches) {
 }
 
 Json History::history(const HistoryQuery& query, const ClockReadings& now) {
-  auto& [database, timeline] = open(now);
+  auto& [database, timeline, anchors] = open(now);
   const HistoryTime from = timeline.of(query.from, now);
   const HistoryTime to = timeline.of(query.to, now);
   const HistoryTime written = timeline.present(now) - writing_lag;
@@ -184,17 +186,18 @@ Json History::stop(TurbineId turbine, Cycle since, const ClockReadings& now) {
   if (found.empty()) return nullptr;
   Json json = found.front();
   json["cycle_us"] = now.cycle_length / 1us;
-  json["cycles"] = read_recording(open(now).database, turbine, since);
+  json.update(read_recording(open(now).database, turbine, since, now.cycle_length));
   return json;
 }
 
 Json History::select_stops(std::optional<TurbineId> turbine, std::optional<std::uint64_t> since,
                            const ClockReadings& now) {
-  auto& [database, timeline] = open(now);
+  auto& [database, timeline, anchors] = open(now);
   Json list = Json::array();
   for (const auto& [id, cycle, cause, at, is_dated, reason] :
        database.query<TurbineId, std::uint64_t, std::string, std::int64_t, bool, std::string>(
-           "SELECT * FROM stops WHERE turbine = coalesce(?, turbine) AND "
+           "SELECT turbine, since, cause, at, is_dated, reason FROM stops "
+           "WHERE turbine = coalesce(?, turbine) AND "
            "since = coalesce(?, since) ORDER BY at DESC LIMIT ?",
            turbine, since, stops_shown + 1)) {
     list.push_back({{"id", fmt::format("{}-{}", id, cycle)},

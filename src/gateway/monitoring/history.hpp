@@ -10,6 +10,7 @@
 #include "gateway/http/event_loop.hpp"
 #include "gateway/monitoring/events.hpp"
 #include "gateway/monitoring/timeline.hpp"
+#include "gateway/monitoring/unit_anchors.hpp"
 
 namespace tidal::gateway {
 
@@ -42,6 +43,7 @@ class History {
 
     Database database;
     Timeline timeline;
+    UnitAnchors anchors{database, timeline};
   };
 
   OpenFile& open(const ClockReadings& now);

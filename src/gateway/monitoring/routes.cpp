@@ -154,15 +154,13 @@ void MonitoringRoutes::get_alarms(const Call& call) {
 void MonitoringRoutes::post_acknowledge(const Call& call) {
   if (!call.request.body.empty()) Fields{call.request.body}.expect_no_more();
   const Alarm alarm = alarm_named_in(call);
-  const UtcTime now = monitoring_.clocks().utc;
+  const ClockReadings now = monitoring_.clocks();
   std::vector<AlarmEvent> events;
   for (const Occurrence& one : alarm.occurrences) {
     // A repeat is written too: the first may not have reached a second disk.
-    events.push_back(one.acknowledged.value_or(AlarmEvent{.point = one.raised().point,
-                                                          .cycle = one.raised().cycle,
-                                                          .action = AlarmEvent::Action::acknowledge,
-                                                          .utc = now,
-                                                          .by = call.caller.name}));
+    AlarmEvent& event = events.emplace_back(one.answer(AlarmEvent::Action::acknowledge, 0, now));
+    event.by = one.acknowledged ? one.acknowledged->by : call.caller.name;
+    if (one.acknowledged) event.utc = one.acknowledged->utc;
   }
   change_alarm(call, alarm, {.action = "alarm.acknowledge", .after = {{"acknowledged", true}}},
                std::move(events));
@@ -184,23 +182,12 @@ void MonitoringRoutes::post_shelve(const Call& call) {
         HttpStatus::service_unavailable,
         "this gateway does not hear the array, so it cannot time a shelving; try another");
   }
-  Cycle after_clears = now.cycle;
-  for (const Occurrence& one : alarm.occurrences) {
-    if (one.cleared) after_clears = std::max(after_clears, one.cleared->cycle);
-  }
   std::vector<AlarmEvent> events;
   for (const Occurrence& one : alarm.occurrences) {
     if (one.cleared && alarm.is_active() && *seconds > 0) continue;  // it no longer stands there
-    events.push_back(
-        {.point = one.raised().point,
-         .cycle = alarms_.table().next_shelving_cycle(one.raised().point, after_clears),
-         .action = AlarmEvent::Action::shelve,
-         .utc = now.utc,
-         .until = *seconds == 0 ? Cycle{} : now.cycle + 1s * *seconds / now.cycle_length,
-         .by = call.caller.name,
-         .note = reason,
-         .from = now.cycle,
-         .cycle_length = now.cycle_length});
+    std::ranges::move(
+        alarms_.table().shelves().shelve(one, 1s * *seconds, call.caller.name, reason, now),
+        std::back_inserter(events));
   }
   change_alarm(call, alarm,
                {.action = "alarm.shelve", .after = {{"for_s", *seconds}, {"reason", reason}}},
@@ -281,7 +268,7 @@ void MonitoringRoutes::get_stop(const Call& call) {
     const History::Json stop = history.stop(id.first, id.second, now);
     if (stop.is_null()) return no_such_stop();
     if (format == "json") return json_response(stop.dump());
-    return text_response("text/csv", recording_csv(stop["cycles"]));
+    return text_response("text/csv", recording_csv(whole_recording(stop)));
   });
 }
 

@@ -1,5 +1,6 @@
 #include "gateway/monitoring/signals.hpp"
 
+#include "gateway/monitoring/alarm_kinds.hpp"
 #include "record/input_health.hpp"
 #include "record/names.hpp"
 
@@ -12,8 +13,12 @@ bool are_close(Cycle one, Cycle other) {
   return std::abs(one - other) <= 2 * limits::report_period_cycles;
 }
 
+// A value that is too large to be counted arrives as the largest that can be, which the device
+// never sent.
 Json value_of(const SignalScale& input, const Measurement& measurement) {
-  return measurement.has_value() ? Json(input.from_counts(measurement.counts)) : Json{};
+  const bool is_clamped = measurement.counts == INT32_MIN || measurement.counts == INT32_MAX;
+  return measurement.has_value() && !is_clamped ? Json(input.from_counts(measurement.counts))
+                                                : Json{};
 }
 
 Json value_of(const SignalScale& output, std::optional<std::int32_t> counts) {
@@ -33,7 +38,9 @@ Json LatestSignals::json(TurbineId turbine, const TurbineView& view,
                          const SignalCatalog& catalog) const {
   Json json = Json::object();
   if (!view.is_measured()) return json;
-  const StopReason& reason = view.sample.feedback.latch.reason;
+  const Latch& latch = view.sample.feedback.latch;
+  if (latch.needs_restart()) json["stop"]["advice"] = advice_on_stop(name_of(latch.cause));
+  const StopReason& reason = latch.reason;
   if (reason.rule != SensorRule::none) json["stop"]["reason"] = describe(reason, catalog);
   for (std::size_t index = 0; index < catalog.faults.size(); ++index) {
     if ((view.sample.feedback.faults.value >> index & 1U) == 0) continue;

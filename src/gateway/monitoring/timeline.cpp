@@ -74,18 +74,22 @@ void Timeline::revise_downtime(const ClockReadings& now) {
     move_rows(database_, "trends", last_second.count(), shift.count());
     // Of what happened while the gateway was down, that stays which was dated by the cycles from
     // before. What was counted back moves, though it may have been dated before `last_seen`.
-    const auto move = [&](const char* table, const char* cycle, Cycle last_to_stay) {
-      move_rows(database_, table, INT64_MIN, HistoryTime{shift}.count(),
-                fmt::format(
-                    "(at > {1} AND {0} NOT BETWEEN {2} AND {3} OR {0} > {4} AND {0} <= {5})", cycle,
-                    restart_->last_seen.count(), restart_->first_missed.value, last_to_stay.value,
-                    std::max(restart_->last_missed, restart_->last_seen_cycle).value,
-                    restart_->first_heard_cycle.value));
+    const auto move = [&](const char* table, Cycle last_to_stay) {
+      move_rows(
+          database_, table, INT64_MIN, HistoryTime{shift}.count(),
+          fmt::format("(at > {1} AND {0} NOT BETWEEN {2} AND {3} OR {0} > {4} AND {0} <= {5})",
+                      "cycle", restart_->last_seen.count(), restart_->first_missed.value,
+                      last_to_stay.value,
+                      std::max(restart_->last_missed, restart_->last_seen_cycle).value,
+                      restart_->first_heard_cycle.value));
     };
-    move("events", "cycle", restart_->last_missed);
-    // A stop that has no date is where it was first seen, which is after every cycle missed.
-    move("stops", "iif(is_dated, since, 0)", restart_->last_missed);
-    move("anchors", "cycle", Cycle{});
+    move("events", restart_->last_missed);
+    // A stop moves with the anchor that dated it.
+    database_.execute(
+        "UPDATE stops SET at = at + ?1, counted_from = counted_from + ?1 WHERE counted_from > ?2",
+        HistoryTime{shift}.count(), restart_->last_seen.count());
+    move_rows(database_, "unit_anchors", restart_->last_seen.count(), HistoryTime{shift}.count());
+    move("anchors", Cycle{});
     move_rows(database_, "last_seen", restart_->last_seen.count(), HistoryTime{shift}.count());
   });
   restart_->downtime += shift;

@@ -20,10 +20,10 @@ using HistoryTime = std::chrono::milliseconds;
 // After a blackout, cycles begin again at a ceiling that was from 30 to 60 minutes ahead.
 inline constexpr Duration shortest_leap = 25min;
 
-// How a unit counts, if it has leapt without the others or they without it.
+// How one unit counts. It may have leapt without the others, or they without it.
 struct UnitCount {
-  Cycle cycle;  // now
-  Cycle last_cold_start;
+  Cycle cycle;            // now
+  Cycle last_cold_start;  // its generation; zero unless it is deciding
 };
 
 // Whether a unit's present cycle is too far from the array's for that to date its events.
@@ -48,7 +48,7 @@ class Timeline {
   // None if cycles may have leapt both between this one and the last that the gateway heard before
   // it, and between it and the next.
   [[nodiscard]] std::optional<HistoryTime> of(Cycle cycle, const ClockReadings& now) const;
-  // For a unit that is apart, and so has no anchors. None if it may have leapt since that cycle.
+  // By a unit's own count, and not the array's. None if it may have leapt since that cycle.
   [[nodiscard]] std::optional<HistoryTime> of(Cycle cycle, UnitCount unit,
                                               const ClockReadings& now) const;
   [[nodiscard]] std::int64_t utc_ms(HistoryTime time, const ClockReadings& now) const {

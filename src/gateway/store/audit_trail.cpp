@@ -286,6 +286,8 @@ Json AuditTrail::body_of(const AuditResult& result) const {
   put_unless_empty(body, "detail", clipped(result.detail));
   put_unless_empty(body, "before", result.before);
   put_unless_empty(body, "stop_cycles", result.stop_cycles);
+  put_unless_empty(body, "generations", result.generations);
+  put_unless_empty(body, "revisions", result.revisions);
   return body;
 }
 
@@ -299,6 +301,8 @@ Json AuditTrail::body_of(const AuditEvent& event, const AuditResult& result) con
   put_unless_empty(body, "subject", event.subject);
   put_unless_empty(body, "before", event.before);
   put_unless_empty(body, "after", event.after);
+  if (event.is_turned_away) body["turned_away"] = true;
+  if (event.export_order) body["export_limit_of_cycle"] = event.export_order->value;
   return body;
 }
 
@@ -308,16 +312,19 @@ AuditPage search_trail(LedgerFile& file, const AuditQuery& query) {
   for (std::size_t bytes = 0;;) {
     const std::vector<LedgerFile::RowGroup> groups =
         file.read_before(*page.next, query.until_utc_ms);
-    if (groups.empty()) return {std::move(page.entries)};
+    if (groups.empty()) return {std::move(page.entries), std::move(page.ticks)};
     for (const LedgerFile::RowGroup& group : groups) {
       // A tick counts microseconds, and is never earlier than the date of its entry.
-      if (group.position.tick / 1000 < query.from_utc_ms) return {std::move(page.entries)};
+      if (group.position.tick / 1000 < query.from_utc_ms)
+        return {std::move(page.entries), std::move(page.ticks)};
       if (page.entries.size() == query.limit || bytes > bytes_per_search) return page;
       page.next = group.position;
       for (const LedgerRow& row : group.rows) bytes += bytes_of(row);
       if (!sieve.passes(group)) continue;
       Json entry = entry_listed_at(file, group);
-      if (fits(entry, query)) page.entries.push_back(std::move(entry));
+      if (!fits(entry, query)) continue;
+      page.entries.push_back(std::move(entry));
+      page.ticks.push_back(group.position.tick);
     }
   }
 }

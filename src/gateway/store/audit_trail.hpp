@@ -68,6 +68,7 @@ struct AuditQuery {
 
 struct AuditPage {
   nlohmann::json entries = nlohmann::json::array();  // newest first
+  std::vector<std::int64_t> ticks;                   // of each, in the ledger
   std::optional<LedgerFile::Position> next;
 };
 

@@ -1,15 +1,12 @@
-// A stop waits for no disk, so a power cut can leave one in force that the audit trail lacks. The
-// unit still knows the cycle of its last stop. So once after each start, a gateway looks for the
-// entry of every stopped turbine, and where there is none it records what it has found. It does
-// the same for limits.
+// A stop waits for no disk, and a lower limit does not wait for one that has failed. So a power cut
+// can leave either in force without an entry in the audit trail. Once after each start, a gateway
+// looks for the entry of every turbine's stop and limits (sought_orders.hpp). Where it has read the
+// whole trail and there is none, it records what it has found.
 #pragma once
 
 #include <map>
-#include <set>
 
-#include "gateway/link/array_view.hpp"
-#include "gateway/store/audit_trail.hpp"
-#include "gateway/store/unlogged_limits.hpp"
+#include "gateway/store/sought_orders.hpp"
 
 namespace tidal::gateway {
 
@@ -20,6 +17,7 @@ class UnloggedStops {
   void advance();
 
  private:
+  [[nodiscard]] bool has_whole_trail() const;
   void begin_search();
   void read_page();
   void take_page(const AuditPage& page);
@@ -31,12 +29,12 @@ class UnloggedStops {
   AuditLog& trail_;
 
   LocalTime due_;
-  std::set<TurbineId> taken_up_;
-  std::map<TurbineId, StopId> sought_;
-  std::vector<TurbineId> unlogged_;
-  UnloggedLimits limits_;
+  std::map<TurbineId, GenerationId> taken_up_;
+  SoughtOrders sought_;
   LocalTime sought_since_;
   LedgerFile::Position position_;
+  std::optional<std::int64_t> first_tick_;  // of the newest entry, when the search began
+  bool has_read_to_end_ = false;
   bool is_reading_ = false;
 };
 
