@@ -8,8 +8,8 @@
 
 **Cause:** The gateway described and shelved every member of a group, cleared or not. And a turbine's stops shared one shelving, whatever their causes.
 
-**Fix:** While a group is active, its message names only the members at which it stands, and counts the rest. A shelving applies to those members alone. A shelved safe stop covers later stops of its turbine only if they have its cause.
+**Fix:** While a group is active, its message names only the members at which it stands, and counts the rest. A shelving applies to those members alone. A shelved safe stop then covered later stops of its turbine only if they had its cause, and since [PANEL-1](panel-1.md) covers none.
 
-**Test:** `AFloodOfStops.NamesAndShelvesOnlyTheTurbinesThatAreStillStopped` and `AlarmTable.AShelvedStopCoversOnlyLaterStopsOfItsCause`.
+**Test:** `AFloodOfStops.NamesAndShelvesOnlyTheTurbinesThatAreStillStopped` and `AlarmTable.AShelvedStopCoversNoLaterStopWhateverItsCause`.
 
 **Cost:** The fix caused [MENDED-11](mended-11.md) and [MENDED-14](mended-14.md).

@@ -10,6 +10,6 @@
 
 **Fix:** An earlier era's alarm whose id a later one has gets a suffix such as `-era1`. And if the cycles have gone on, the two are one alarm: see [MENDED-2](mended-2.md).
 
-**Test:** `AlarmTable.GivesAlarmsOfTwoErasIdsOfTheirOwn`.
+**Test:** `AlarmTable.GivesAlarmsFromBothSidesOfATotalLossIdsOfTheirOwn` and `StoredAlarms.OfTwoErasKeepIdsOfTheirOwn`.
 
 **Cost:** A gateway of the previous release knows no eras, and lists such a pair under one id. There the id names the present alarm, whose point sorts first.

@@ -10,6 +10,6 @@
 
 **Fix:** The table keeps every shelving of a turbine's stops, and the latest one of a stop's cause decides. An end applies to the shelving whose cycle it has, so no event changes.
 
-**Test:** `AlarmTable.KeepsAShelvingForEachCauseOfATurbinesStops`.
+**Test:** `AlarmTable.KeepsAShelvingForEachOfATurbinesStops`.
 
 **Cost:** A shelving that the previous release replaced or ended by way of a stop of another cause holds again after the upgrade, until it runs out.

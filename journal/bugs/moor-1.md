@@ -8,7 +8,7 @@
 
 **Cause:** The fix of TALLY-2 caused it: 55a7e42a dates all eight, in four runs of four. The array's cycle is a median, which counts on from before the blackout for the units that are still silent. So `EventExtractor::take` in src/gateway/monitoring/events.cpp takes the first units back for ones that are apart. `Timeline::of(cycle, unit, now)` in timeline.cpp then gives no date to a cycle from before their leap, though the anchors that date it are there. `record_stop` never dates a stop later.
 
-**Fix:** A gateway keeps how each unit counted before its last leap (src/gateway/monitoring/own_counts.hpp). That dates a stop if the unit is apart, or was then.
+**Fix:** A gateway kept how each unit counted before its last leap. That dated a stop if the unit was apart, or had been. The stored anchors of [MOOR-2](moor-2.md) have replaced it.
 
 **Test:** `UnitsAnHourApartInABlackout.KeepTheDateOfAStopIfOneReturnsAheadOfTheRest`.
 

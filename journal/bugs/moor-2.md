@@ -1,6 +1,6 @@
 # MOOR-2: A blackout that brings units together again misdates their last stops by an hour
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of the fix of [TALLY-2](tally-2.md), with a second power cut.
 
@@ -8,10 +8,8 @@
 
 **Cause:** `EventExtractor::take` in src/gateway/monitoring/events.cpp asks only whether a unit is apart when its stop is first heard of. These no longer are, so `History::write` dates a cycle of their old count by the array's anchors. Nothing records that a unit was apart, or by how much.
 
-**Fix:** That of [MOOR-1](moor-1.md) mends the case above, since a stop is dated by the count that its unit had then.
+**Fix:** History stores an anchor for each generation of each unit, and dates a stop only by one of its own unit. See [the journal](../matching-by-identity.md). A first fix kept those counts in memory, so a gateway that restarted in the blackout still misdated the stops.
 
-What remains: those counts are only in memory, so a gateway that restarts in the blackout still misdates the stops. To try: keep each unit's count in the history, beside the array's anchors.
+**Test:** `TheHistory.DatesEveryStopRightlyOrNotAtAllThroughAnyBlackoutsAndRestarts`, `UnitsAnHourApartInABlackout.KeepTheDateOfAStopThoughTheGatewayHasRestarted` and `UnitsAnHourApartInABlackout.KeepTheDateOfAStopIfTheyReturnTogether`.
 
-**Test:** `UnitsAnHourApartInABlackout.DISABLED_GetNoWrongDateFromAGatewayThatHasRestarted` shows the remainder. The fixed part has `UnitsAnHourApartInABlackout.KeepTheDateOfAStopIfTheyReturnTogether`.
-
-**Cost:** none
+**Cost:** One row is written for each unit in each minute.

@@ -8,7 +8,7 @@
 
 **Cause:** Cycles restart at 0, and src/gateway/monitoring/alarm_table.cpp reads occurrences from events in the order of their cycles.
 
-**Fix:** If the backup's events would reach the array's cycle, or that of any alarm raised since, the restore puts them in an earlier era. Its number stands in the high bits of each point's `stop`, so no encoding changes, and the previous release keeps the two apart as well. An earlier era's alarms are ended, listed as older and forgotten first. To shift their cycles instead would change their ids, and there may be no room below the new ones.
+**Fix:** Events now name their raises, as in [STORED-5](stored-5.md), which replaced this first fix. If the backup's events would reach the array's cycle, or that of any alarm raised since, the restore puts them in an earlier era. Its number stands in the high bits of each point's `stop`, so no encoding changes, and the previous release keeps the two apart as well. An earlier era's alarms are ended, listed as older and forgotten first. To shift their cycles instead would change their ids, and there may be no room below the new ones.
 
 **Test:** `ARestoreOfAlarms.AcknowledgesNoLaterAlarmWhoseCyclesOverlap` and the rest of that suite.
 

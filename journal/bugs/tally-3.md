@@ -1,6 +1,6 @@
 # TALLY-3: With units an hour apart, the trail gives an audited order an unknown author
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of the clients' record, with old and empty disks.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `audit_result_of` in src/gateway/orders/routes.cpp gives an entry the lowest start cycle of its turbines. `UnloggedStops::take_page` in src/gateway/store/unlogged_stops.cpp compares that with each unit's own stop, and takes the entry for too old, though its `stop_cycles` names that very stop. `UnloggedLimits::settles` compares cycles of different units too.
 
-**Fix:** The search compares a stop with the entry's cycle for that very turbine, from `stop_cycles`. Where an entry has no cycle of that unit's own, as for a limit of several turbines, it allows for the unit's lead over the one that is furthest behind. What remains comes from this fix, and needs a lost entry as well. At a unit that is ahead, an order of several turbines from within its lead can be taken for the author of an equal limit that has no entry. To try: give each entry the start cycle of each turbine.
+**Fix:** Each entry has the generation and revision that it became at each turbine, and the search compares only those. See [the journal](../matching-by-identity.md). A first fix allowed for each unit's lead over the others, and so took an old order for the author of a limit that had no entry.
 
-**Test:** `AStoppedTurbine.ThatIsAnHourAheadOfTheOthersGetsAnEntryOnlyIfTheTrailLacksItsStop` and `ALimitedTurbine.ThatIsAnHourAheadOfTheOthersGetsNoEntryForALimitThatTheTrailHas`. `ALimitedTurbine.DISABLED_ThatIsAnHourAheadGetsAnEntryIfTheTrailLacksItsLimit` shows the rest.
+**Test:** `TheSearchForAuthors.FindsAStopOrLimitIfAndOnlyIfItsEntryWasLost`, `AStoppedTurbine.ThatIsAnHourAheadOfTheOthersGetsAnEntryOnlyIfTheTrailLacksItsStop` and `ALimitedTurbine.ThatIsAnHourAheadGetsAnEntryIfTheTrailLacksItsLimit`.
 
-**Cost:** none
+**Cost:** An entry grows by about 15 bytes for each turbine that it names.

@@ -37,6 +37,12 @@ export function Dialog({ title, children, onClose, action, isPending }: Props) {
     return () => {
       noteClosingOf(element);
       element.close(); // which gives the focus back to where it was
+      // After a click in the dialog, Chromium gives a field its focus without a caret.
+      const field = document.activeElement;
+      if (field instanceof HTMLInputElement) {
+        field.blur();
+        field.focus();
+      }
     };
   }, []);
 
