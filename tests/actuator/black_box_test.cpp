@@ -118,7 +118,9 @@ TEST_F(BlackBoxTest, HasTheCyclesBeforeAStopThatLatchesAfterTheLongestRideThroug
   latch = {cycle, StopCause::watchdog, true};
   run(101);
   latch.recoverable = false;
-  EXPECT_EQ(run(500), led_into(span(1400, 1600)));
+  std::set<std::uint64_t> expected = led_into(span(1400, 1600));
+  expected.insert(1700);  // the first that it records as it comes, and so finds the rotor at rest
+  EXPECT_EQ(run(500), expected);
 }
 
 TEST_F(BlackBoxTest, RecordsATripDuringARideThroughAroundItsOwnCycle) {

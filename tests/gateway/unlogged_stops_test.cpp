@@ -42,7 +42,8 @@ class AStoppedTurbine : public Site {
     ScriptedArray& array = machines[gateway].array;
     for (const TurbineId id : body["turbines"]) {
       stop_at_unit(id);
-      const Revision revision = array.replica(id, 0).report.newest.version.revision;
+      const Revision revision =
+          array.replica(id, 0).report.newest.version.revision + std::exchange(overtaken_by, 0);
       for (ReplicaIndex index = 0; index < 2; ++index) {
         array.answer({id, index}, Outcome::on_disk, revision, cycle_at(id) + 3);
       }
@@ -65,6 +66,7 @@ class AStoppedTurbine : public Site {
     return turbines;
   }
 
+  int overtaken_by = 0;  // so many revisions come before that of the next order's first turbine
   const std::vector<Json> only_the_first{Json::array({0})};
 };
 
@@ -163,6 +165,7 @@ TEST_F(ALimitedTurbine, GetsOneEntryIfTheTrailLacksItsLimitThoughItHadThatBefore
 // TALLY-3. The two orders overlap, and the one that was audited first was carried out last.
 TEST_F(ALimitedTurbine, ThatIsAnHourAheadOfTheOthersGetsNoEntryForALimitThatTheTrailHas) {
   leap_an_hour(0);
+  overtaken_by = 2;
   order(0, "setpoints", {{"turbines", {0, 1}}, {"power_limit_w", 100'000}});
   order(0, "setpoints", {{"turbines", {0}}, {"power_limit_w", 300'000}});
   for (const TurbineId id : every_turbine(2)) limit_at_unit(id);

@@ -457,10 +457,20 @@ void AlarmDebouncer::raise_point(const AlarmPoint& point, const ClockReadings& n
 void AlarmDebouncer::clear_points(const Snapshot& snapshot, const GatewayStates& gateways,
                                   std::vector<AlarmEvent>& events) const {
   const ClockReadings& now = snapshot.clocks;
+  // It raised that before it restarted, and the others have since raised the point anew.
+  const auto is_left_from_earlier_run = [&](const Occurrence& one) {
+    const AlarmPoint& point = one.raised().point;
+    const TimedEvaluation& seen =
+        evaluations_.at(static_cast<std::size_t>(point.kind)).at(point.subject);
+    return !seen.own_raise && one.raised_by.contains(gateways.self) &&
+           &std::prev(table_.active().upper_bound(point))->second != &one;
+  };
   for (const auto& [point, occurrence] : table_.active()) {
     if (point.kind != AlarmKind::safe_stop) {
       if (has_lasted(point, Evaluation::normal, now.local)) {
         leave(occurrence, true, now, gateways, events);
+      } else if (is_left_from_earlier_run(occurrence)) {
+        leave(occurrence, false, now, gateways, events);
       }
     } else if (is_released(point, snapshot)) {
       for (const std::uint16_t raiser : occurrence.raised_by) {
