@@ -41,6 +41,7 @@ Instruments SimulatedDevice::instruments(const SignalTable& declared,
     input.update = 10ms;
     input.stuck_after = 0ns;
   }
+  signals.second_speed.update = 10ms;
   // A sensor with noise needs no other signal to show that it is stuck.
   InputSignal& speed = signals.inputs[standard_input::rotor_speed];
   speed.cross_checks.clear();
@@ -62,6 +63,9 @@ DeviceValues SimulatedDevice::read(const Rotor& rotor, double flow_m_s) {
     device.channels[channel] = {values_[channel], age_};
   }
   device.channels[standard_input::rotor_speed].age = speed_age_;
+  device.channels[values_.size()] = {second_speed_rad_s_, age_};
+  // The switch stays closed, because the actuator's own overspeed trip sees a model's true speed.
+  device.channels[values_.size() + 1] = {1.0, age_};
   return device;
 }
 
@@ -70,7 +74,7 @@ void SimulatedDevice::measure(const Rotor& rotor, double flow_m_s) {
   age_ = 0ns;
   if (fault_ != SensorFault::stale) speed_age_ = 0ns;
   values_[flow] = is_reversed_ ? -flow_m_s : flow_m_s;
-  values_[rotor_speed] = measure_speed_rad_s(rotor);
+  measure_speeds(rotor);
   values_[pitch] = rotor.pitch_deg();
   values_[torque] = rotor.torque_nm();
   values_[power] = rotor.power_w() - (is_plc_ ? house_load_w : 0);
@@ -81,13 +85,13 @@ void SimulatedDevice::measure(const Rotor& rotor, double flow_m_s) {
   if (first_fault < values_.size()) values_[first_fault] = fault_ == SensorFault::reported ? 1 : 0;
 }
 
-double SimulatedDevice::measure_speed_rad_s(const Rotor& rotor) {
-  const double last = values_[standard_input::rotor_speed];
+void SimulatedDevice::measure_speeds(const Rotor& rotor) {
+  double& first = values_[standard_input::rotor_speed];
   const double rated = rotor.ratings().speed_rad_s();
   const std::int32_t noisy_urad_s =
       rounded(rotor.speed_rad_s() * 1e6 + noise_.between(0, speed_noise_urad_s));
   // By chance alone, the noise would now and then repeat itself for long enough to seem stuck.
-  repeats_ = noisy_urad_s == rounded(last * 1e6) ? repeats_ + 1 : 0;
+  repeats_ = noisy_urad_s == rounded(first * 1e6) ? repeats_ + 1 : 0;
   double healthy = (noisy_urad_s + (repeats_ > 2 ? 1 : 0)) / 1e6;
   if (is_plc_) healthy = std::round(rotor.speed_rad_s() * 1e3) / 1e3;
   climbed_ =
@@ -95,12 +99,13 @@ double SimulatedDevice::measure_speed_rad_s(const Rotor& rotor) {
   healthy += (1.01 * rotor.ratings().overspeed_rad_s() - rotor.speed_rad_s()) * climbed_ /
              readings_to_climb;
   const bool spike_due = ++readings_ % readings_per_spike == 0;
+  second_speed_rad_s_ = healthy;
   switch (fault_) {
     case SensorFault::stuck:
-    case SensorFault::stale: return last;
-    case SensorFault::out_of_range: return 10 * rated;
-    case SensorFault::spikes: return spike_due ? healthy + rated : healthy;
-    default: return healthy;
+    case SensorFault::stale: break;
+    case SensorFault::out_of_range: first = 10 * rated; break;
+    case SensorFault::spikes: first = spike_due ? healthy + rated : healthy; break;
+    default: first = healthy;
   }
 }
 

@@ -12,15 +12,15 @@
 
 namespace tidal {
 
-// Faults that can be injected. All but the last hit the speed sensor, on which control depends
-// most.
+// Faults that can be injected. All but the last hit the first speed sensor, on which control
+// depends most.
 enum class SensorFault : std::uint8_t {
   none,
   stuck,         // repeats its last reading
   out_of_range,  // reads an impossible speed
   spikes,        // one reading in 25 is far too high, which is put up with
   stale,         // gives no new reading
-  too_fast,      // climbs to an overspeed in ten readings, which only the law can object to
+  too_fast,      // both speeds climb to an overspeed, which only the law can object to
   reported,      // the turbine reports the first fault that the site declares
   last = reported,
 };
@@ -40,7 +40,7 @@ class SimulatedDevice {
 
  private:
   void measure(const Rotor& rotor, double flow_m_s);
-  double measure_speed_rad_s(const Rotor& rotor);
+  void measure_speeds(const Rotor& rotor);
   [[nodiscard]] double further_value(std::size_t index, const Rotor& rotor, double flow_m_s) const;
 
   bool is_plc_;
@@ -54,7 +54,8 @@ class SimulatedDevice {
   Duration speed_age_{};
   double azimuth_deg_ = 0;
   std::vector<KeyedScale> further_;
-  std::vector<double> values_;  // of each channel
+  std::vector<double> values_;  // of each input and fault
+  double second_speed_rad_s_ = 0;
 };
 
 }  // namespace tidal

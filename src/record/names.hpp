@@ -30,7 +30,7 @@ constexpr std::string_view name_of(Mode mode) {
 
 constexpr std::string_view name_of(StopCause cause) {
   return name_among(cause, "none", "no_majority", "watchdog", "overspeed", "bad_sensor",
-                    "faulty_law", "unproven", "turbine_fault");
+                    "faulty_law", "unproven", "turbine_fault", "untested");
 }
 
 constexpr std::string_view name_of(SensorRule rule) {

@@ -39,6 +39,7 @@ export const stopCauses: Record<Schema<"Stop">["cause"], string> = {
   bad_sensor: "a bad sensor",
   faulty_law: "a faulty control law",
   turbine_fault: "a fault that the turbine reports",
+  untested: "it had no proof test of its sensors",
   unproven: "it restarted with no proof that it had no stop",
 };
 

@@ -183,6 +183,12 @@ Demand Actuator::demand(double speed_rad_s) {
           false};
 }
 
+bool Actuator::may_turn_for_test(Cycle cycle) const {
+  const bool hears_its_unit =
+      majority_cycle_ != Cycle{} && cycle - majority_cycle_ <= 1s / timing_.cycle;
+  return hears_its_unit && run_.is_admitted() && !feedback_.locks.is_locked() && !is_told_to_stop_;
+}
+
 std::optional<Obeyed> Actuator::obeyed_in(Cycle cycle) const {
   if (cycle != feedback_.accepted_cycle) return std::nullopt;
   return Obeyed{obeyed_.epoch, obeyed_.actuation.standard(), obeyed_.is_solo()};

@@ -90,6 +90,9 @@ class Actuator {
   // The last accepted command or, during a safe stop, the stopping sequence. A stop only goes
   // forward: once it has set the brake, no reading releases that.
   [[nodiscard]] Demand demand(double speed_rad_s);
+  // A proof test turns the rotor in spite of the latch, but never against a lock or an order to
+  // stop. A turbine that has not heard its unit for a second may have missed either.
+  [[nodiscard]] bool may_turn_for_test(Cycle cycle) const;
 
   // The last accepted command, if it was accepted in `cycle`.
   [[nodiscard]] std::optional<Obeyed> obeyed_in(Cycle cycle) const;

@@ -3,17 +3,11 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/control/arithmetic.hpp"
-
 namespace tidal {
-namespace {
-
-constexpr Duration slow_speed_update = 100ms;
-
-}  // namespace
 
 void DeviceControl::observe(DeviceValues values) {
   values.paused = std::exchange(paused_, std::nullopt).value_or(0ns);
+  instruments_.excuse(test_ ? test_->unplugged() : std::nullopt);
   sensors_ = instruments_.read(values);
   const auto if_good = [&](unsigned input, double value) {
     return sensors_.is_suspect(input) ? std::nullopt : std::optional{value};
@@ -28,24 +22,6 @@ void DeviceControl::observe(DeviceValues values) {
                      instruments_.alarm().has_value(),
                      power_w_ > rated.watts_per_torque_and_speed() * torque_nm * turning_rad_s});
   trim_.observe(if_good(standard_input::pitch, sensors_.pitch_mdeg / 1e3));
-  bring_speed_up_to_date();
-}
-
-// A rotor answers its load faster than a slow sensor measures again, so a law that acted on the
-// last reading would swing it. An estimate trips nothing, and is dropped if the next reading is the
-// same.
-void DeviceControl::bring_speed_up_to_date() {
-  const SignalSet& signals = instruments_.signals();
-  const Duration update = signals.inputs[standard_input::rotor_speed].update;
-  const std::int32_t reading = sensors_.rotor_speed_urad_s;
-  if (std::exchange(speed_reading_urad_s_, reading) != reading) speed_held_for_ = 0ns;
-  if (update < slow_speed_update || speed_held_for_ == 0ns || speed_held_for_ > update * 3 / 2 ||
-      !is_running_ || sensors_.suspect != 0 || reading / 1e6 < turning_rad_s) {
-    return;
-  }
-  const double most_rad_s = std::max(reading / 1e6, signals.ratings.overspeed_rad_s() - 1e-3);
-  sensors_.rotor_speed_urad_s =
-      rounded(1e6 * std::clamp(instruments_.carried_rad_s(), turning_rad_s, most_rad_s));
 }
 
 void DeviceControl::on_long_pause(Duration length) {
@@ -56,11 +32,16 @@ void DeviceControl::on_long_pause(Duration length) {
 
 std::optional<OutputCounts> DeviceControl::advance(Duration cycle, const Demand& demand) {
   paused_ = paused_ ? *paused_ + cycle : 0ns;
-  speed_held_for_ += cycle;
   energy_j_ += power_w_ * in_s(cycle);
+  if (const auto turning = test_ ? test_->advance(instruments_.proof_readings(), cycle) : std::nullopt) {
+    // However the test ends, the device then stops the rotor by itself, as it does after a pause.
+    handover_.on_long_pause();
+    is_running_ = false;
+    return instruments_.advance(cycle, *turning);
+  }
   // Whatever the law, no brake is released on a bad reading.
   const bool must_wait = !is_running_ && !demand.brake && sensors_.suspect != 0;
-  const Demand allowed = instruments_.restrained(must_wait ? Demand{} : demand);
+  const Demand allowed = must_wait ? Demand{} : demand;
   const bool passes = handover_.passes(allowed);
   is_running_ = passes && !allowed.brake;
   if (passes)

@@ -5,7 +5,7 @@
 
 #include "core/actuator/handover.hpp"
 #include "core/actuator/pitch_trim.hpp"
-#include "core/sensors/instruments.hpp"
+#include "core/sensors/proof_test.hpp"
 
 namespace tidal {
 
@@ -26,6 +26,15 @@ class DeviceControl {
   // One cycle has passed. Returns what to write, or nothing if the device must stop by itself.
   std::optional<OutputCounts> advance(Duration cycle, const Demand& demand);
 
+  // An untested turbine cannot run, and only such a one may be tested. While a test turns the
+  // rotor, the device gets the test's demands in place of the actuator's.
+  void set_tested(bool is_tested) { instruments_.set_tested(is_tested); }
+  void begin_test() { test_.emplace(instruments_.signals()); }
+  void fail_test(ProofFailure failure) {
+    if (test_) test_->fail(failure);
+  }
+  [[nodiscard]] const std::optional<ProofTest>& test() const { return test_; }  // the latest
+
   [[nodiscard]] const Sensors& sensors() const { return sensors_; }
   [[nodiscard]] double speed_rad_s() const { return handover_.speed_rad_s(); }
   [[nodiscard]] const Instruments& instruments() const { return instruments_; }
@@ -35,16 +44,13 @@ class DeviceControl {
   void set_energy_j(std::uint64_t energy_j) { energy_j_ = static_cast<double>(energy_j); }
 
  private:
-  void bring_speed_up_to_date();
-
   Instruments instruments_;
   Handover handover_;
   PitchTrim trim_{instruments_.signals()};
+  std::optional<ProofTest> test_;
   Sensors sensors_;
   bool is_running_ = false;         // the device was last told to release its brake
   std::optional<Duration> paused_;  // the time beyond one cycle since the last wake
-  Duration speed_held_for_{};       // since its reading last changed
-  std::int32_t speed_reading_urad_s_ = 0;
   double power_w_ = 0;
   double energy_j_ = 0;
 };

@@ -4,6 +4,19 @@
 #include <utility>
 
 namespace tidal {
+namespace {
+
+StopCause cause_of(SensorRule rule) {
+  switch (rule) {
+    case SensorRule::reported:
+    case SensorRule::unwritable:
+    case SensorRule::slow: return StopCause::turbine_fault;
+    case SensorRule::untested: return StopCause::untested;
+    default: return StopCause::bad_sensor;
+  }
+}
+
+}  // namespace
 
 // Cycle numbers stand still while a turbine waits, and go back with its replicas' time. So a stop
 // is timed by the oscillator as well, and the greater age counts. A clock that jumps can then latch
@@ -44,9 +57,7 @@ void SafeStopLatch::trip(Cycle cycle, Trip trip, TurbineLogEntries& log) {
 
 void SafeStopLatch::trip(Cycle cycle, StopReason reason, TurbineLogEntries& log) {
   if (reason.rule == SensorRule::none || is_trip(latch_.cause)) return;
-  const bool is_own = reason.rule == SensorRule::reported || reason.rule == SensorRule::unwritable;
-  set(cycle, {cycle, is_own ? StopCause::turbine_fault : StopCause::bad_sensor, false, reason},
-      log);
+  set(cycle, {cycle, cause_of(reason.rule), false, reason}, log);
 }
 
 bool SafeStopLatch::permits(const Command& command, TurbineLogEntries& log) {

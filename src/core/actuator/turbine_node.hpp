@@ -381,6 +381,9 @@ void TurbineNode<Object>::advance_object(Cycle cycle, Cycle next_to_open) {
   const Duration length = timetable_.timing.cycle;
   const std::int64_t max_steps = std::max<std::int64_t>(longest_catch_up / length, 1);
   const std::int64_t passed = cycle - std::exchange(woke_in_, cycle);
+  if constexpr (requires { &Object::permit_test; }) {
+    object_.permit_test(actuator_.may_turn_for_test(cycle));
+  }
   for (std::int64_t left = std::clamp<std::int64_t>(passed, 1, max_steps); left > 0; --left) {
     object_.advance(length, actuator_.demand(object_.speed_rad_s()));
     actuator_.check_overspeed(object_.speed_rad_s(), next_to_open, log_);

@@ -15,6 +15,17 @@ constexpr int qualities = 8;
 constexpr int exact_ms = 4096;
 constexpr int step_ms = 16;
 
+std::string name_of_channel(std::uint8_t channel, const SignalCatalog& catalog) {
+  if (channel == second_speed_channel) return std::string{second_speed_name};
+  if (channel == overspeed_switch_channel) return std::string{overspeed_switch_name};
+  return catalog.channel_name(channel);
+}
+
+std::string pair_of(std::uint8_t channel) {
+  if (channel == standard_input::pitch) return "pitch and its demand";
+  return channel == standard_input::power ? "power and torque" : "rotor_speed and second_speed";
+}
+
 }  // namespace
 
 void PackedMeasurements::push_back(const Measurement& measurement) {
@@ -37,7 +48,7 @@ Measurement PackedMeasurements::operator[](std::size_t index) const {
 }
 
 std::string describe(const StopReason& reason, const SignalCatalog& catalog) {
-  const std::string name = catalog.channel_name(reason.channel);
+  const std::string name = name_of_channel(reason.channel, catalog);
   switch (reason.rule) {
     case SensorRule::none: break;
     case SensorRule::stale: return name + " is stale";
@@ -45,8 +56,14 @@ std::string describe(const StopReason& reason, const SignalCatalog& catalog) {
     case SensorRule::out_of_range: return name + " is out of range";
     case SensorRule::jumping: return name + " is jumping";
     case SensorRule::stuck: return name + " is stuck";
-    case SensorRule::reported: return "the turbine reports the fault " + name;
+    case SensorRule::reported:
+      return reason.channel == overspeed_switch_channel ? name + " has tripped"
+                                                        : "the turbine reports the fault " + name;
     case SensorRule::unwritable: return "the device does not take its outputs";
+    case SensorRule::disagrees: return pair_of(reason.channel) + " disagree";
+    case SensorRule::slow: return "the device or its driver is too slow to control the rotor";
+    case SensorRule::untested:
+      return "its speeds and overspeed switch need a proof test, by `tidal-turbine test`";
   }
   return {};
 }

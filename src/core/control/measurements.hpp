@@ -56,8 +56,18 @@ enum class SensorRule : std::uint8_t {
   stuck,
   reported,    // the turbine's own fault
   unwritable,  // the outputs; it has no channel
-  last = unwritable,
+  disagrees,   // with what it is compared with: see core/sensors/comparisons.hpp
+  slow,        // the loop through the device; it has no channel
+  untested,    // no proof test is recorded; it has no channel
+  last = untested,
 };
+
+// Every turbine has these two beside the channels that its site declares. No sample carries them,
+// and their numbers are beyond those of any site.
+inline constexpr std::uint8_t second_speed_channel = max_input_signals + max_turbine_faults;
+inline constexpr std::uint8_t overspeed_switch_channel = second_speed_channel + 1;
+inline constexpr std::string_view second_speed_name = "second_speed";
+inline constexpr std::string_view overspeed_switch_name = "overspeed_switch";
 
 // Why a turbine's own instruments have stopped it.
 struct StopReason {

@@ -6,6 +6,32 @@
 #include "core/control/arithmetic.hpp"
 
 namespace tidal {
+namespace {
+
+ProofReadings proof_readings_of(const SignalSample& sample) {
+  const auto if_good = [](const Measurement& measurement, double counts_per_unit) {
+    return measurement.quality == MeasurementQuality::good
+               ? std::optional{measurement.counts / counts_per_unit}
+               : std::nullopt;
+  };
+  return {if_good(sample.inputs[standard_input::rotor_speed], 1e6),
+          if_good(sample.second_speed, 1e6),
+          if_good(sample.inputs[standard_input::pitch], 1e3),
+          sample.has_switch_tripped,
+          sample.alarm.has_value(),
+          sample.unexcused_alarm};
+}
+
+// Until two speeds have differed for long enough to stop the turbine, the higher is the safer to
+// act on. But one wild value of the second must not make a law trip.
+std::int32_t speed_to_act_on_urad_s(const SignalSample& sample, const Ratings& ratings) {
+  const std::int32_t first = sample.inputs[standard_input::rotor_speed].counts;
+  if (!sample.are_speeds_apart) return first;
+  const std::int32_t below_the_trip = rounded(1e6 * (ratings.overspeed_rad_s() - 1e-3));
+  return std::max(first, std::min(sample.second_speed.counts, below_the_trip));
+}
+
+}  // namespace
 
 Instruments::Instruments(SignalSet signals, SampleDetail detail)
     : monitor_(std::move(signals)), detail_(detail) {
@@ -37,27 +63,12 @@ const OutputCounts& Instruments::advance(Duration cycle, const Demand& demand) {
   return outputs_;
 }
 
-Demand Instruments::restrained(Demand demand) const {
-  const std::optional<Restraint>& least = restraint();
-  if (!least || demand.brake) return demand;
-  const double more_deg = std::max(least->least_pitch_deg - demand.pitch_deg, 0.0);
-  demand.pitch_deg = std::max(demand.pitch_deg, least->least_pitch_deg);
-  demand.torque_nm = std::max(demand.torque_nm, least->least_torque_nm);
-  for (std::size_t index = standard_output::count; index < signals().outputs.size(); ++index) {
-    const OutputSignal& output = signals().outputs[index];
-    const std::size_t further = index - standard_output::count;
-    if (const auto given = demand.further.at(further); given && is_blade_[index]) {
-      demand.further.set(further, output.to_counts(output.from_counts(*given) + more_deg));
-    }
-  }
-  return demand;
-}
-
 Sensors Instruments::read(const DeviceValues& device) {
   using namespace standard_input;
   const SignalSample sample = monitor_.examine(device, outputs_, std::exchange(since_read_, 0ns));
   const InputMeasurements& inputs = sample.inputs;
-  alarm_ = sample.alarm;
+  alarm_ = is_tested_ ? sample.alarm : SensorAlarm{SensorRule::untested};
+  proof_readings_ = proof_readings_of(sample);
   faults_ = static_cast<std::uint32_t>(sample.faults.to_ulong());
   measurements_.clear();
   for (std::size_t index = 0; index < measurements_per_sample(); ++index) {
@@ -69,7 +80,7 @@ Sensors Instruments::read(const DeviceValues& device) {
   if (inputs[flow].quality == MeasurementQuality::good) {
     good_flow_mm_s_ = std::abs(std::max(inputs[flow].counts, -INT32_MAX));
   }
-  Sensors sensors{good_flow_mm_s_.value_or(0), inputs[rotor_speed].counts, inputs[pitch].counts,
+  Sensors sensors{good_flow_mm_s_.value_or(0), speed_to_act_on_urad_s(sample, signals().ratings), inputs[pitch].counts,
                   inputs[torque].counts, inputs[power].counts};
   for (unsigned input = 0; input < count; ++input) {
     const bool is_good = input == flow ? good_flow_mm_s_.has_value()

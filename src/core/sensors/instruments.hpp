@@ -19,6 +19,16 @@ struct Demand {
 // Whether samples carry every input with its quality and age, or only the Sensors.
 enum class SampleDetail : std::uint8_t { sensors_only, measurements };
 
+// What a proof test goes by. A reading is absent unless its quality is good.
+struct ProofReadings {
+  std::optional<double> first_rad_s;
+  std::optional<double> second_rad_s;
+  std::optional<double> pitch_deg;
+  bool has_switch_tripped = false;
+  bool has_alarm = false;
+  std::optional<SensorAlarm> unexcused_alarm;
+};
+
 class Instruments {
  public:
   explicit Instruments(SignalSet signals, SampleDetail detail = SampleDetail::measurements);
@@ -28,23 +38,22 @@ class Instruments {
   // stop feathers it.
   const OutputCounts& advance(Duration cycle, const Demand& demand);
 
-  // `demand` with the restraint that is in force. Blades that have demands of their own are turned
-  // as far as the collective pitch is.
-  [[nodiscard]] Demand restrained(Demand demand) const;
-
   Sensors read(const DeviceValues& device);
 
   void recall(StopReason reason) { monitor_.recall(reason); }
   void recall_stuck(const StuckValues& values) { monitor_.recall_stuck(values); }
   [[nodiscard]] StuckValues stuck_values() const { return monitor_.stuck_values(); }
 
+  // An untested turbine has an alarm that stands, and comes before any other.
+  void set_tested(bool is_tested) { is_tested_ = is_tested; }
+  void excuse(std::optional<std::uint8_t> channel) { monitor_.excuse(channel); }
+
   // These four are as of the last `read`.
   [[nodiscard]] std::uint32_t faults() const { return faults_; }  // a bit for each
-  [[nodiscard]] const std::optional<Restraint>& restraint() const { return monitor_.restraint(); }
+  [[nodiscard]] const ProofReadings& proof_readings() const { return proof_readings_; }
   [[nodiscard]] const std::optional<SensorAlarm>& alarm() const { return alarm_; }
   [[nodiscard]] const PackedMeasurements& measurements() const { return measurements_; }
 
-  [[nodiscard]] double carried_rad_s() const { return monitor_.carried_rad_s(); }
   [[nodiscard]] const SignalSet& signals() const { return monitor_.signals(); }
   [[nodiscard]] std::size_t measurements_per_sample() const {
     return detail_ == SampleDetail::measurements ? signals().inputs.size() : 0;
@@ -57,6 +66,8 @@ class Instruments {
   Duration since_read_{};
   std::optional<std::int32_t> good_flow_mm_s_;
   std::optional<SensorAlarm> alarm_;
+  bool is_tested_ = true;
+  ProofReadings proof_readings_;
   std::uint32_t faults_ = 0;
   OutputCounts outputs_{};
   PackedMeasurements measurements_;

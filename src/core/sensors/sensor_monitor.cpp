@@ -7,6 +7,8 @@
 #include <utility>
 
 #include "core/base/errors.hpp"
+#include "core/control/arithmetic.hpp"
+#include "core/sensors/loop_contract.hpp"
 
 namespace tidal {
 namespace {
@@ -14,11 +16,44 @@ namespace {
 // By then even a rotor that its device stops alone has slowed down, and every sensor shows it.
 constexpr Duration parking_time = 3s;
 
-// Laws keep their demand within a degree of the measured pitch, so while a turbine runs, a frozen
-// pitch shows as no more than that. A drive may be slow to begin, so this takes longer to count.
-constexpr std::int32_t pitch_lead_mdeg = 950;
-constexpr int pitch_lead_patience = 4;
-constexpr std::int32_t end_stop_mdeg = 5'000;  // how far short of either end the blades may stop
+bool is_good(const Measurement& measurement) {
+  return measurement.quality == MeasurementQuality::good;
+}
+
+bool shows_rest(const InputMeasurements& all) {
+  const Measurement& speed = all[standard_input::rotor_speed];
+  return is_good(speed) && speed.counts < Ratings::braking_speed_rad_s * 1e6;
+}
+
+bool shows_idle_blades(const InputMeasurements& all) {
+  const Measurement& pitch = all[standard_input::pitch];
+  return is_good(pitch) && pitch.counts >= working_pitch_deg * 1e3;
+}
+
+// A driver's channels lie side by side, but an alarm has fixed numbers for the last two.
+std::uint8_t channel_at(std::size_t index, const SignalSet& signals) {
+  const std::size_t second = signals.second_speed_index();
+  return static_cast<std::uint8_t>(index < second ? index : second_speed_channel + index - second);
+}
+
+std::size_t index_of(std::uint8_t channel, const SignalSet& signals) {
+  if (channel < second_speed_channel) return channel;
+  return signals.second_speed_index() + channel - second_speed_channel;
+}
+
+std::string what_disagrees(const SensorAlarm& alarm, const SignalSet& signals) {
+  const InputSignal& input = signals.inputs[alarm.channel];
+  const auto shown = [&](std::int32_t counts) {
+    return with_unit(input, input.from_counts(counts));
+  };
+  if (alarm.channel != standard_input::power) {
+    return fmt::format("{} against {}", shown(alarm.counts), shown(alarm.other_counts));
+  }
+  return fmt::format(
+      "the power is {}, but torque and speed make {}; check those sensors, and `efficiency` and "
+      "`gear_ratio` in [ratings]",
+      shown(alarm.counts), shown(alarm.other_counts));
+}
 
 // What can be said of any channel, without knowing its range.
 MeasurementQuality quality_of(const ChannelValue& channel, Duration stale_after) {
@@ -54,19 +89,20 @@ bool must_show_rest(std::size_t input, const InputMeasurements& all) {
 
 std::string describe(const SensorAlarm& alarm, const SignalSet& signals) {
   std::string text = describe(alarm.reason(), catalog_of(signals));
+  const std::size_t index = index_of(alarm.channel, signals);
   if (alarm.rule == SensorRule::stale) {
     return fmt::format("{}: the device has not given it for over {:g} ms", text,
-                       in_ms(signals.stale_after(alarm.channel)));
+                       in_ms(signals.stale_after(index)));
   }
-  if (alarm.channel >= signals.inputs.size()) return text;
-  const InputSignal& input = signals.inputs[alarm.channel];
+  if (signals.input_at(index) == nullptr) return text;
+  const InputSignal& input = *signals.input_at(index);
   const double value = input.from_counts(alarm.counts);
   switch (alarm.rule) {
-    case SensorRule::stuck:
-      return text + " at " + with_unit(input, value) +
-             (alarm.is_below_generator
-                  ? ", or the power reads high or the torque low: check all three"
-                  : "");
+    case SensorRule::stuck: return text + " at " + with_unit(input, value);
+    case SensorRule::disagrees: return text + ": " + what_disagrees(alarm, signals);
+    case SensorRule::slow:
+      return fmt::format("{}: the loop takes {} ms, and the most is {:g}", text, alarm.counts,
+                         in_ms(loop_contract::longest_loop));
     case SensorRule::out_of_range: return input.name + " " + describe_range(input, value);
     case SensorRule::jumping:
       return fmt::format("{}: it went to {} faster than {} in a second", text,
@@ -97,11 +133,9 @@ SensorMonitor::SensorMonitor(SignalSet signals)
 }
 
 void SensorMonitor::recall(StopReason reason) {
-  const bool is_speed = reason.channel == standard_input::rotor_speed;
   began_stopped_ = reason.rule != SensorRule::none;
   if (reason.channel >= signals_.inputs.size()) return;
-  histories_[reason.channel].was_stuck =
-      reason.rule == SensorRule::stuck || (is_speed && reason.rule == SensorRule::jumping);
+  histories_[reason.channel].was_stuck = reason.rule == SensorRule::stuck;
 }
 
 StuckValues SensorMonitor::stuck_values() const {
@@ -115,61 +149,71 @@ StuckValues SensorMonitor::stuck_values() const {
 SignalSample SensorMonitor::examine(const DeviceValues& device, const OutputCounts& demands,
                                     Duration elapsed) {
   SignalSample sample;
-  const auto raise = [&](const std::optional<SensorAlarm>& alarm) {
-    if (!sample.alarm) sample.alarm = alarm;
+  const std::optional<SensorAlarm> unreadable_fault = read_faults(sample, device, elapsed);
+  const auto take = [&](std::size_t index) {
+    const Measurement measurement = measure(index, device.channels[index], elapsed);
+    raise(sample, debounce(index, measurement, device, elapsed));
+    return measurement;
   };
-  const std::size_t inputs = signals_.inputs.size();
+  for (std::size_t index = 0; index < signals_.inputs.size(); ++index) {
+    sample.inputs[index] = take(index);
+  }
+  sample.second_speed = take(signals_.second_speed_index());
 
-  std::optional<SensorAlarm> unreadable_fault;
-  for (std::size_t index = inputs; index < signals_.channels(); ++index) {
-    const ChannelValue& channel = device.channels[index];
-    const MeasurementQuality quality = quality_of(channel, signals_.stale_after(index));
-    if (channel.value && std::isfinite(*channel.value) && *channel.value != 0) {
-      sample.faults[index - inputs] = true;
-      raise(SensorAlarm{SensorRule::reported, static_cast<std::uint8_t>(index)});
-    }
-    if (const auto alarm = debounce(index, {.quality = quality}, device, elapsed))
-      unreadable_fault = alarm;
-  }
+  raise(sample, compare_speeds(sample, elapsed));
+  find_stuck_inputs(sample, demands, elapsed);
+  raise(sample, compare_pitch(sample.inputs[standard_input::pitch], demands, elapsed));
+  raise(sample, compare_power(sample.inputs, demands, elapsed));
+  raise(sample, unreadable_fault);
 
-  for (std::size_t index = 0; index < inputs; ++index) {
-    sample.inputs[index] = measure(index, device.channels[index], elapsed);
-  }
-  const bool is_parked = demands[standard_output::brake] != 0 && shows_idle_blades(sample.inputs);
-  parked_for_ = is_parked ? parked_for_ + std::min(elapsed, least_patience) : 0ns;
-  time_pitch_lead(sample.inputs, demands, elapsed);
-  speed_.observe(sample.inputs, demands, elapsed);
-  sample.inputs[standard_input::rotor_speed].quality = speed_quality(sample.inputs);
-  for (std::size_t index = 0; index < inputs; ++index) {
-    raise(debounce(index, sample.inputs[index], device, elapsed));
-  }
-  for (std::size_t index = 0; index < inputs; ++index) {
-    const bool is_certain = is_stuck(index, sample.inputs, demands, elapsed);
-    if (!is_certain && !is_unproven(index, sample.inputs, demands)) continue;
-    Measurement& measurement = sample.inputs[index];
-    if (measurement.quality == MeasurementQuality::good) {
-      measurement.quality = MeasurementQuality::stuck;
-    }
-    if (!is_certain) continue;
-    raise(SensorAlarm{SensorRule::stuck, static_cast<std::uint8_t>(index), measurement.counts});
-  }
-
-  raise(unreadable_fault);
   // A write may fail just before a read of a whole timeout, so this waits as long as for a stale
   // input. A device that answers nothing is named by its stale inputs.
   const bool answers =
       sample.inputs[standard_input::rotor_speed].quality != MeasurementQuality::stale;
   const Duration patience = signals_.stale_after(standard_input::rotor_speed) + least_patience;
   if (unwritten_.add(device.write_failed && answers, elapsed, patience)) {
-    raise(SensorAlarm{SensorRule::unwritable});
+    raise(sample, SensorAlarm{SensorRule::unwritable});
   }
+  raise(sample, time_loop(device, answers ? elapsed : 0ns));
   return sample;
 }
 
-Measurement SensorMonitor::measure(std::size_t input, const ChannelValue& channel,
+void SensorMonitor::raise(SignalSample& sample, const std::optional<SensorAlarm>& alarm) const {
+  if (!alarm) return;
+  if (!sample.alarm) sample.alarm = alarm;
+  const bool is_of_both_speeds =
+      alarm->reason() == StopReason{SensorRule::disagrees, standard_input::rotor_speed};
+  const bool is_excused = excused_ && (alarm->channel == excused_ || is_of_both_speeds);
+  if (!sample.unexcused_alarm && !is_excused) sample.unexcused_alarm = alarm;
+}
+
+// The switch counts as a fault. Returns the alarm of one that cannot be read.
+std::optional<SensorAlarm> SensorMonitor::read_faults(SignalSample& sample,
+                                                      const DeviceValues& device,
+                                                      Duration elapsed) {
+  std::optional<SensorAlarm> unreadable;
+  const auto is_present = [&](std::size_t index, bool is_zero_a_fault) {
+    const ChannelValue& channel = device.channels[index];
+    const MeasurementQuality quality = quality_of(channel, signals_.stale_after(index));
+    if (const auto alarm = debounce(index, {.quality = quality}, device, elapsed)) {
+      unreadable = alarm;
+    }
+    const bool present =
+        channel.value && std::isfinite(*channel.value) && (*channel.value == 0) == is_zero_a_fault;
+    if (present) raise(sample, SensorAlarm{SensorRule::reported, channel_at(index, signals_)});
+    return present;
+  };
+  sample.has_switch_tripped = is_present(signals_.switch_index(), true);
+  for (std::size_t fault = 0; fault < signals_.faults.size(); ++fault) {
+    sample.faults[fault] = is_present(signals_.inputs.size() + fault, false);
+  }
+  return unreadable;
+}
+
+Measurement SensorMonitor::measure(std::size_t index, const ChannelValue& channel,
                                    Duration elapsed) {
-  const InputSignal& signal = signals_.inputs[input];
-  ChannelHistory& history = histories_[input];
+  const InputSignal& signal = *signals_.input_at(index);
+  ChannelHistory& history = histories_[index];
   history.last_good_age += elapsed;
   const bool has_just_arrived = channel.age <= std::exchange(history.last_age, channel.age);
   const double value = channel.value.value_or(0);
@@ -185,23 +229,14 @@ Measurement SensorMonitor::measure(std::size_t input, const ChannelValue& channe
       history.last_good_age - std::min(channel.age, history.arrival_age) + signal.update;
   // Waiting must not make a jump plausible: a broken wire reads zero for good.
   const Duration within = history.jump_within.value_or(std::max(between, signal.update));
-  const double fall = history.last_good.value_or(value) - value;
-  // The last good value may have been a spike, and the way back from one is no fall.
-  const double net_fall = std::min(fall, history.good_before.value_or(value + fall) - value);
-  // A slow reply holds up the demands too, so the load meanwhile is not known.
-  const bool is_load_known =
-      speed_.is_driven() && channel.age <= history.arrival_age + signal.update;
-  const bool outruns_its_load =
-      input == standard_input::rotor_speed && (is_load_known || history.jump_within) &&
-      signal.to_counts(net_fall) / 1e6 > speed_.deepest_fall_rad_s(within);
+  const double change = std::fabs(history.last_good.value_or(value) - value);
   if (!signal.is_in_range(value)) {
     measurement.quality = MeasurementQuality::out_of_range;
-  } else if (outruns_its_load || (signal.max_change_per_s &&
-                                  std::fabs(fall) > *signal.max_change_per_s * in_s(within))) {
+  } else if (signal.max_change_per_s && change > *signal.max_change_per_s * in_s(within)) {
     measurement.quality = MeasurementQuality::jumped;
     history.jump_within = within;
   } else {
-    if (history.last_good != value) history.good_before = std::exchange(history.last_good, value);
+    history.last_good = value;
     history.last_good_age = channel.age;
     history.jump_within.reset();
     if (has_just_arrived) history.arrival_age = channel.age;
@@ -209,21 +244,87 @@ Measurement SensorMonitor::measure(std::size_t input, const ChannelValue& channe
   return measurement;
 }
 
-// Unlike `measure`, this looks at the other inputs.
-MeasurementQuality SensorMonitor::speed_quality(const InputMeasurements& all) const {
-  using enum MeasurementQuality;
-  const Measurement& speed = all[standard_input::rotor_speed];
-  const ChannelHistory& history = histories_[standard_input::rotor_speed];
-  if (speed.quality != good) return speed.quality;
-  if (speed_.is_too_low()) return speed_.has_dropped() ? jumped : stuck;
+std::optional<SensorAlarm> SensorMonitor::compare_speeds(SignalSample& sample, Duration elapsed) {
+  Measurement& first = sample.inputs[standard_input::rotor_speed];
+  const Measurement& second = sample.second_speed;
+  if (is_good(first) && is_good(second)) {
+    sample.are_speeds_apart = speeds_.are_apart(first.counts / 1e6, second.counts / 1e6);
+    speeds_apart_.add(sample.are_speeds_apart, elapsed, speeds_.patience());
+  }
+  if (!speeds_apart_.is_raised()) return std::nullopt;
+  // Either may be the wrong one, so nothing may be done by this one, least of all to brake.
+  if (is_good(first) && !excused_) first.quality = MeasurementQuality::invalid;
+  return SensorAlarm{SensorRule::disagrees, standard_input::rotor_speed, first.counts,
+                     second.counts};
+}
 
-  const SensorAlarm& breach = history.latest_breach;
-  const bool is_as_it_was = shows_rest(all)
-                                ? !shows_idle_blades(all)
-                                : !speed_.is_more_than_noise(breach.counts, speed.counts);
-  if (!history.bad.is_raised() || !is_as_it_was) return good;
-  if (breach.rule == SensorRule::jumping) return jumped;
-  return breach.rule == SensorRule::stuck ? stuck : good;
+std::optional<SensorAlarm> SensorMonitor::compare_pitch(const Measurement& pitch,
+                                                        const OutputCounts& demands,
+                                                        Duration elapsed) {
+  // A device that has been out of reach may have begun to feather by itself. A stop that is left
+  // to the device shows here as a demand to brake.
+  const Duration update = signals_.inputs[standard_input::pitch].update;
+  const bool is_in_reach = pitch.age_ms * 1ms <= 2 * least_patience + update;
+  const bool is_following = std::exchange(was_pitch_in_reach_, is_in_reach) && is_in_reach &&
+                            demands[standard_output::brake] == 0;
+  const std::int32_t demand = demands[standard_output::pitch_demand];
+  if (is_good(pitch)) {
+    pitch_astray_.add(pitch_.is_astray(pitch.counts / 1e3, demand / 1e3, is_following, elapsed),
+                      elapsed, std::max(PitchComparison::patience, 3 * update));
+  } else if (!is_following) {
+    was_pitch_in_reach_ = false;  // so that the next good reading starts the comparison afresh
+  }
+  if (!pitch_astray_.is_raised()) return std::nullopt;
+  return SensorAlarm{SensorRule::disagrees, standard_input::pitch, pitch.counts, demand};
+}
+
+std::optional<SensorAlarm> SensorMonitor::compare_power(const InputMeasurements& all,
+                                                        const OutputCounts& demands,
+                                                        Duration elapsed) {
+  using namespace standard_input;
+  const double speed_rad_s = all[rotor_speed].counts / 1e6;
+  if (is_good(all[power]) && is_good(all[torque]) && is_good(all[rotor_speed])) {
+    const bool is_off = power_.is_off(all[power].counts, speed_rad_s, all[torque].counts,
+                                      demands[standard_output::torque_demand], elapsed);
+    power_off_.add(is_off, elapsed,
+                   std::max(PowerComparison::patience, 2 * signals_.inputs[power].update));
+  }
+  if (!power_off_.is_raised()) return std::nullopt;
+  const double expected_w =
+      signals_.ratings.watts_per_torque_and_speed() * all[torque].counts * speed_rad_s;
+  return SensorAlarm{SensorRule::disagrees, power, all[power].counts,
+                     rounded(std::clamp(expected_w, -2e9, 2e9))};
+}
+
+// A read that hangs has not yet been timed, and shows only in the age of the speed. An alarm here
+// ends within seconds of its cause, since a bucket of this size would take half a minute to drain.
+std::optional<SensorAlarm> SensorMonitor::time_loop(const DeviceValues& device, Duration elapsed) {
+  const InputSignal& speed = signals_.inputs[standard_input::rotor_speed];
+  const Duration age = device.channels[standard_input::rotor_speed].age;
+  const Duration loop =
+      std::max(loop_contract::loop_time(speed, device.read_took, device.write_took),
+               speed.filter + age + device.write_took);
+  const bool is_slow = loop > loop_contract::longest_loop;
+  if (is_slow) slow_loop_ = loop;
+  const Duration step = std::min(elapsed, least_patience);
+  slow_for_ = std::clamp<Duration>(slow_for_ + (is_slow ? step : -step / 3), 0ns,
+                                   loop_contract::patience + 500ms);
+  if (slow_for_ < loop_contract::patience) return std::nullopt;
+  return SensorAlarm{SensorRule::slow, 0, rounded(std::min(std::ceil(in_ms(slow_loop_)), 1e9))};
+}
+
+void SensorMonitor::find_stuck_inputs(SignalSample& sample, const OutputCounts& demands,
+                                      Duration elapsed) {
+  const bool is_parked = demands[standard_output::brake] != 0 && shows_idle_blades(sample.inputs);
+  parked_for_ = is_parked ? parked_for_ + std::min(elapsed, least_patience) : 0ns;
+  for (std::size_t index = 0; index < signals_.inputs.size(); ++index) {
+    const bool is_certain = is_stuck(index, sample.inputs, demands, elapsed);
+    if (!is_certain && !is_unproven(index, sample.inputs, demands)) continue;
+    Measurement& measurement = sample.inputs[index];
+    if (is_good(measurement)) measurement.quality = MeasurementQuality::stuck;
+    if (!is_certain) continue;
+    raise(sample, SensorAlarm{SensorRule::stuck, channel_at(index, signals_), measurement.counts});
+  }
 }
 
 std::optional<SensorAlarm> SensorMonitor::debounce(std::size_t channel,
@@ -240,12 +341,12 @@ std::optional<SensorAlarm> SensorMonitor::debounce(std::size_t channel,
   }
   const bool is_bad = measurement.quality != MeasurementQuality::good;
   if (is_bad) {
-    history.latest_breach = {
-        rule_broken_by(measurement.quality), static_cast<std::uint8_t>(channel), measurement.counts,
-        channel == standard_input::rotor_speed && speed_.was_below_generator()};
+    history.latest_breach = {rule_broken_by(measurement.quality), channel_at(channel, signals_),
+                             measurement.counts};
   }
   // One bad value of a slow sensor lasts for a whole update.
-  const Duration update = channel < signals_.inputs.size() ? signals_.inputs[channel].update : 0ns;
+  const InputSignal* input = signals_.input_at(channel);
+  const Duration update = input != nullptr ? input->update : 0ns;
   if (!history.bad.add(is_bad, elapsed, std::max(least_patience, 3 * update))) return std::nullopt;
   history.last_good.reset();  // once the sensor is mended, any value may be the right one
   return history.latest_breach;
@@ -277,16 +378,6 @@ bool SensorMonitor::belies_parking(std::size_t input, const InputMeasurements& a
          must_show_rest(input, all);
 }
 
-void SensorMonitor::time_pitch_lead(const InputMeasurements& all, const OutputCounts& demands,
-                                    Duration elapsed) {
-  const std::int32_t pitch = all[standard_input::pitch].counts;
-  const std::int32_t demand = demands[standard_output::pitch_demand];
-  const double room_mdeg = demand > pitch ? Ratings::feathered_deg * 1e3 - pitch : pitch;
-  const bool is_led = histories_[standard_input::pitch].unmoved_at == pitch &&
-                      are_apart(demand, pitch, pitch_lead_mdeg) && room_mdeg > end_stop_mdeg;
-  pitch_led_for_ = is_led ? pitch_led_for_ + std::min(elapsed, least_patience) : 0ns;
-}
-
 bool SensorMonitor::is_stuck(std::size_t input, const InputMeasurements& all,
                              const OutputCounts& demands, Duration elapsed) {
   const Duration stuck_after = signals_.inputs[input].stuck_after;
@@ -309,17 +400,10 @@ bool SensorMonitor::is_stuck(std::size_t input, const InputMeasurements& all,
     history.unmoved_for = 0ns;
     history.others_then = {};
   }
-  const bool is_speed = input == standard_input::rotor_speed;
   const bool is_recalled =
       std::exchange(history.was_stuck, false) && !may_be_parked_value(input, all);
-  // A failure to start keeps its own time, because noise on a broken wire is no movement.
-  if (is_recalled || (is_speed && speed_.fails_to_start(stuck_after))) {
-    history.unmoved.fill(stuck_after);
-  }
-  const bool is_bad =
-      should_move(input, all, demands) || belies_parking(input, all) ||
-      (is_speed && speed_.should_have_moved()) ||
-      (input == standard_input::pitch && pitch_led_for_ >= pitch_lead_patience * stuck_after) ||
+  if (is_recalled) history.unmoved.fill(stuck_after);
+  const bool is_bad = should_move(input, all, demands) || belies_parking(input, all) ||
       (history.unmoved.is_raised() && !may_be_parked_value(input, all));
   return history.unmoved.add(is_bad, elapsed, stuck_after);
 }

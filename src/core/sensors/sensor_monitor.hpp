@@ -5,8 +5,8 @@
 // at a third of the rate. An alarm stands from when its bucket is full until it is empty. The
 // monitor latches nothing: keeping a turbine stopped is the actuator's job.
 //
-// A stop ends most of the evidence against a sensor, and that is no recovery. One that is stuck, or
-// a speed that jumped, stays bad until its value moves or is that of a parked turbine.
+// A stop ends most of the evidence against a sensor, and that is no recovery. One that is stuck
+// stays bad until its value moves or is that of a parked turbine.
 #pragma once
 
 #include <array>
@@ -15,8 +15,8 @@
 #include <string>
 #include <vector>
 
+#include "core/sensors/comparisons.hpp"
 #include "core/sensors/signal_set.hpp"
-#include "core/sensors/speed_evidence.hpp"
 
 namespace tidal {
 
@@ -27,16 +27,19 @@ struct ChannelValue {
 };
 
 struct DeviceValues {
-  std::array<ChannelValue, max_input_signals + max_turbine_faults> channels{};
+  std::array<ChannelValue, max_channels> channels{};
   bool write_failed = false;  // the last attempt to write the outputs
   Duration paused{};          // how long this program stood still since the last sample
+  // What the last read and the last write took. See loop_contract.hpp.
+  Duration read_took{};
+  Duration write_took{};
 };
 
 struct SensorAlarm {
   SensorRule rule = SensorRule::stale;
   std::uint8_t channel = 0;
-  std::int32_t counts = 0;          // the value that broke the rule
-  bool is_below_generator = false;  // which a wrong power or torque would explain as well
+  std::int32_t counts = 0;        // the value that broke the rule, or a slow loop's milliseconds
+  std::int32_t other_counts = 0;  // the value that it disagrees with
 
   [[nodiscard]] StopReason reason() const { return {rule, channel}; }
   friend bool operator==(const SensorAlarm&, const SensorAlarm&) = default;
@@ -50,8 +53,12 @@ using StuckValues = std::array<std::optional<std::int32_t>, max_input_signals>;
 
 struct SignalSample {
   InputMeasurements inputs{};
+  Measurement second_speed;
+  bool are_speeds_apart = false;
+  bool has_switch_tripped = false;
   std::bitset<max_turbine_faults> faults;  // those that the turbine reports
   std::optional<SensorAlarm> alarm;        // a fault of the turbine's comes before any other
+  std::optional<SensorAlarm> unexcused_alarm;  // the first that an unplugged speed does not explain
 };
 
 class SensorMonitor {
@@ -70,8 +77,8 @@ class SensorMonitor {
   void recall_stuck(const StuckValues& values) { recalled_ = values; }
   [[nodiscard]] StuckValues stuck_values() const;
 
-  [[nodiscard]] const std::optional<Restraint>& restraint() const { return speed_.restraint(); }
-  [[nodiscard]] double carried_rad_s() const { return speed_.carried_rad_s(); }
+  // For a proof test: this speed has been unplugged on purpose, or none has.
+  void excuse(std::optional<std::uint8_t> channel) { excused_ = channel; }
 
  private:
   class LeakyBucket {
@@ -92,7 +99,6 @@ class SensorMonitor {
     Duration paused{};  // since the value was last fresh
 
     std::optional<double> last_good;
-    std::optional<double> good_before;  // the last that differed from it
     Duration last_good_age{};
     Duration last_age{};                  // of the value in the last sample
     Duration arrival_age{};               // how old a good value is when it is first seen
@@ -108,13 +114,21 @@ class SensorMonitor {
     double generated_then_w = 0;  // by torque and speed
   };
 
-  Measurement measure(std::size_t input, const ChannelValue& channel, Duration elapsed);
-  [[nodiscard]] MeasurementQuality speed_quality(const InputMeasurements& all) const;
+  void raise(SignalSample& sample, const std::optional<SensorAlarm>& alarm) const;
+  std::optional<SensorAlarm> read_faults(SignalSample& sample, const DeviceValues& device,
+                                         Duration elapsed);
+  Measurement measure(std::size_t index, const ChannelValue& channel, Duration elapsed);
+  void find_stuck_inputs(SignalSample& sample, const OutputCounts& demands, Duration elapsed);
+  std::optional<SensorAlarm> compare_speeds(SignalSample& sample, Duration elapsed);
+  std::optional<SensorAlarm> compare_pitch(const Measurement& pitch, const OutputCounts& demands,
+                                           Duration elapsed);
+  std::optional<SensorAlarm> compare_power(const InputMeasurements& all,
+                                           const OutputCounts& demands, Duration elapsed);
+  std::optional<SensorAlarm> time_loop(const DeviceValues& device, Duration elapsed);
   [[nodiscard]] bool may_be_parked_value(std::size_t input, const InputMeasurements& all) const;
   [[nodiscard]] bool is_unproven(std::size_t input, const InputMeasurements& all,
                                  const OutputCounts& demands) const;
   [[nodiscard]] bool belies_parking(std::size_t input, const InputMeasurements& all) const;
-  void time_pitch_lead(const InputMeasurements& all, const OutputCounts& demands, Duration elapsed);
   bool is_stuck(std::size_t input, const InputMeasurements& all, const OutputCounts& demands,
                 Duration elapsed);
   bool should_move(std::size_t input, const InputMeasurements& all, const OutputCounts& demands);
@@ -123,12 +137,21 @@ class SensorMonitor {
 
   SignalSet signals_;
   std::vector<ChannelHistory> histories_;
-  SpeedEvidence speed_{signals_};
+  std::optional<std::uint8_t> excused_;
   bool began_stopped_ = false;
   StuckValues recalled_;   // until the input has given a good value
   Duration parked_for_{};  // with the brake demanded and the blades idle
-  Duration pitch_led_for_{};
   LeakyBucket unwritten_;
+
+  SpeedComparison speeds_{signals_};
+  PitchComparison pitch_{signals_};
+  PowerComparison power_{signals_.ratings};
+  LeakyBucket speeds_apart_;
+  LeakyBucket pitch_astray_;
+  LeakyBucket power_off_;
+  bool was_pitch_in_reach_ = false;
+  Duration slow_for_{};
+  Duration slow_loop_{};  // the last that was too slow
 };
 
 }  // namespace tidal

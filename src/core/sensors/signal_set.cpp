@@ -2,13 +2,23 @@
 
 namespace tidal {
 
+const InputSignal* SignalSet::input_at(std::size_t channel) const {
+  if (channel == second_speed_index()) return &second_speed;
+  return channel < inputs.size() ? &inputs[channel] : nullptr;
+}
+
+const TurbineFault& SignalSet::fault_at(std::size_t channel) const {
+  return channel == switch_index() ? overspeed_switch : faults[channel - inputs.size()];
+}
+
 const std::string& SignalSet::channel_name(std::size_t channel) const {
-  return channel < inputs.size() ? inputs[channel].name : faults[channel - inputs.size()].name;
+  const InputSignal* input = input_at(channel);
+  return input != nullptr ? input->name : fault_at(channel).name;
 }
 
 Duration SignalSet::stale_after(std::size_t channel) const {
-  return channel < inputs.size() ? inputs[channel].stale_after
-                                 : faults[channel - inputs.size()].stale_after;
+  const InputSignal* input = input_at(channel);
+  return input != nullptr ? input->stale_after : fault_at(channel).stale_after;
 }
 
 SignalCatalog catalog_of(const SignalSet& signals) {
@@ -34,7 +44,7 @@ void add_stuck_rules(std::vector<InputSignal>& inputs, const Ratings& rated) {
   using enum CrossCheck::CrossCheckWhen;
   const std::int32_t tenth_of_torque = inputs[torque].to_counts(rated.torque_nm / 10);
 
-  // This finds a speed that never leaves rest. SpeedEvidence judges one that has.
+  // Two speeds that have frozen together still agree, and only this finds them.
   inputs[rotor_speed].cross_checks = {
       {input_moved, pitch, inputs[pitch].to_counts(45), brake_released}};
   inputs[pitch].cross_checks = {
@@ -70,6 +80,8 @@ SignalSet standard_signals(const Ratings& ratings) {
                     standard(standard_input::power, -power / 4, 4 * power)};
   // Water, generator and brake together cannot change the rotor's speed faster than this.
   signals.inputs[standard_input::rotor_speed].max_change_per_s = 10;
+  signals.second_speed = signals.inputs[standard_input::rotor_speed];
+  signals.second_speed.name = second_speed_name;
   add_stuck_rules(signals.inputs, ratings);
 
   // Only the pitch has a safe value. Dropping the torque would speed the rotor up, and the brake

@@ -48,6 +48,8 @@ struct ParkedCounts {
 
 struct InputSignal : SignalScale {
   Duration update = 20ms;  // how often the device measures it
+  Duration filter{};       // by how long the device's smoothing delays a speed
+  double step = 0;         // of a speed, in its unit
   Duration stale_after = least_patience;
   std::optional<double> max_change_per_s;
 
@@ -56,6 +58,8 @@ struct InputSignal : SignalScale {
   Duration stuck_after{};
   std::vector<CrossCheck> cross_checks;
   ParkedCounts parked{};
+
+  [[nodiscard]] Duration lag() const { return update + filter; }
 };
 
 struct OutputSignal : SignalScale {
@@ -68,19 +72,32 @@ struct TurbineFault {
   Duration stale_after = least_patience;
 };
 
+inline constexpr std::size_t max_channels = overspeed_switch_channel + 1;
+
 struct SignalSet {
   std::vector<InputSignal> inputs;
   std::vector<OutputSignal> outputs;
   std::vector<TurbineFault> faults;
   Ratings ratings{};
 
-  // A driver reads the inputs and then the faults. Each of those is a *channel*.
-  [[nodiscard]] std::size_t channels() const { return inputs.size() + faults.size(); }
+  // These two protect the rotor. Only the turbine's side knows them, so they are in no catalog.
+  InputSignal second_speed{{std::string{second_speed_name}}};  // its counts are microradians a second
+  TurbineFault overspeed_switch{std::string{overspeed_switch_name}};  // zero means tripped
+
+  // A driver reads the inputs, the faults, and then those two. Each of them is a *channel*.
+  [[nodiscard]] std::size_t second_speed_index() const { return inputs.size() + faults.size(); }
+  [[nodiscard]] std::size_t switch_index() const { return second_speed_index() + 1; }
+  [[nodiscard]] std::size_t channels() const { return switch_index() + 1; }
+  // Null if the channel is a fault or the switch.
+  [[nodiscard]] const InputSignal* input_at(std::size_t channel) const;
   [[nodiscard]] const std::string& channel_name(std::size_t channel) const;
   [[nodiscard]] Duration stale_after(std::size_t channel) const;
+
+ private:
+  [[nodiscard]] const TurbineFault& fault_at(std::size_t channel) const;
 };
 
-// The five inputs and three outputs that every turbine has, in m/s, rad/s, deg, Nm and W.
+// The signals that every turbine has, in m/s, rad/s, deg, Nm and W.
 SignalSet standard_signals(const Ratings& ratings);
 
 SignalCatalog catalog_of(const SignalSet& signals);

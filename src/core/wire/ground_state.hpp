@@ -325,12 +325,14 @@ enum class StopCause : std::uint8_t {
   faulty_law,
   unproven,       // the turbine restarted with no proof that it had no stop
   turbine_fault,  // one that it reports by itself, such as a leak
-  last = turbine_fault,
+  untested,       // a real turbine with no proof test: see core/sensors/proof_test.hpp
+  last = untested,
 };
 
 constexpr bool is_trip(StopCause cause) {
   return cause == StopCause::overspeed || cause == StopCause::bad_sensor ||
-         cause == StopCause::faulty_law || cause == StopCause::turbine_fault;
+         cause == StopCause::faulty_law || cause == StopCause::turbine_fault ||
+         cause == StopCause::untested;
 }
 
 // Names one run of a turbine, from a start to the next. It is random, and zero means none.
