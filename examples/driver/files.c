@@ -1,7 +1,8 @@
 /* A driver for a device whose program keeps each signal in a file with a number in it. The map's
  * `settings` is the folder. The device must keep changing the file `scan_counter`, and must stop
- * the turbine when the file `heartbeat` holds 0 or stops changing. With the package installed,
- * build it with:
+ * the turbine when the file `heartbeat` holds 0 or stops changing. The files `rotor_speed` and
+ * `second_speed` must come from two sensors, and `overspeed_switch` must hold 0 once that has
+ * tripped. With the package installed, build it with:
  *
  *   cc -shared -fPIC files.c -o libfiles.so
  */

@@ -1,13 +1,17 @@
 #include <fmt/format.h>
 
+#include <charconv>
 #include <cstdio>
 #include <cstdlib>
 #include <future>
+#include <iostream>
+#include <map>
 
 #include "config/config.hpp"
 #include "core/base/errors.hpp"
 #include "os/this_build.hpp"
 #include "turbine/run/driver_process.hpp"
+#include "turbine/run/proof_client.hpp"
 #include "turbine/run/real_plant.hpp"
 #include "turbine/setup/commissioning.hpp"
 
@@ -20,10 +24,18 @@ constexpr int exit_bad_input = 2;
 constexpr std::string_view help = R"(Connects a real turbine's hardware to Tidal.
 
 Usage: tidal-turbine check MAP [--config FILE]
+       tidal-turbine test --turbine N [--config FILE] [--yes]
 
   check MAP      Read every signal that the map declares, show it in its unit, and say what is
                  wrong. This writes nothing to the device.
-  --config FILE  Also check that the map has the ratings and the signals of this site
+  test           Lead you through the proof test, without which no real turbine runs. The rotor
+                 turns slowly while you unplug each speed sensor, and then trip the overspeed
+                 switch. Give it as root on the turbine's plant, while the site runs. Ending the
+                 command, a lock or an order to stop ends the test and stops the rotor.
+  --config FILE  With check: also check that the map has the ratings and the signals of this site.
+                 With test: the plant's config, by default /etc/tidal/array.toml
+  --turbine N    The turbine's number
+  --yes          Do not ask before the rotor turns
   --help         Print this
   --version      Print the version
 
@@ -35,10 +47,11 @@ Drivers, of which the map chooses one:
   modbus      a Modbus TCP client, set up by the map's registers
   library     your own shared library, with the C interface of tidal_driver.h
 
-Example: tidal-turbine check site/maps/0.toml --config site/array.toml
+Examples: tidal-turbine check site/maps/0.toml --config site/array.toml
+          sudo tidal-turbine test --turbine 0
 
 docs/turbine-interface.md has the steps. The exit status is 0 if all is well, 1 if the check found
-a problem, and 2 for bad input.
+a problem or the test failed, and 2 for bad input.
 )";
 
 void print_error(const char* message) {
@@ -78,6 +91,51 @@ int check(const std::filesystem::path& file, const std::optional<ArrayConfig>& s
   return count == 0 ? 0 : exit_failure;
 }
 
+TurbineId turbine_in(const std::string& word, const ArrayConfig& array) {
+  TurbineId turbine = 0;
+  const auto [end, error] = std::from_chars(word.data(), word.data() + word.size(), turbine);
+  if (error != std::errc{} || end != word.data() + word.size() ||
+      std::ranges::count(array.turbines_in_service(), turbine) == 0) {
+    throw InputError{"give --turbine with the number of a turbine that is in service, such as 0"};
+  }
+  return turbine;
+}
+
+void ask_before_turning(TurbineId turbine) {
+  fmt::print(
+      "This stops turbine {} until it has passed, and turns its rotor slowly.\n"
+      "Type yes once everyone is clear of it: ",
+      turbine);
+  (void)std::fflush(stdout);
+  if (std::string answer; !std::getline(std::cin, answer) || folded_word(answer) != "yes") {
+    throw InputError{"the test was not begun, and nothing has changed: answer yes, or give --yes"};
+  }
+}
+
+int test(std::span<const std::string> words) {
+  std::map<std::string, std::string> values{{"--config", "/etc/tidal/array.toml"},
+                                            {"--turbine", ""}};
+  bool must_ask = true;
+  for (std::size_t index = 0; index < words.size(); ++index) {
+    const std::string& word = words[index];
+    const std::size_t equals = word.find('=');
+    const auto value = values.find(word.substr(0, equals));
+    if (word == "--yes") {
+      must_ask = false;
+    } else if (value != values.end() && equals != std::string::npos) {
+      value->second = word.substr(equals + 1);
+    } else if (value != values.end() && index + 1 < words.size()) {
+      value->second = words[++index];
+    } else {
+      throw InputError{"give `test --turbine N [--config FILE] [--yes]`; see --help"};
+    }
+  }
+  const SiteConfig site = read_config(values["--config"]);
+  const TurbineId turbine = turbine_in(values["--turbine"], site.array);
+  if (must_ask) ask_before_turning(turbine);
+  return supervise_proof_test(site.files.data, turbine) ? 0 : exit_failure;
+}
+
 int run_command_line(const std::vector<std::string>& words) {
   if (!words.empty() && (words.back() == "--help" || words.back() == "-h")) {
     fmt::print("{}", help);
@@ -91,8 +149,10 @@ int run_command_line(const std::vector<std::string>& words) {
   if (words.size() == 4 && words[0] == "check" && words[2] == "--config") {
     return check(words[1], read_config(words[3]).array);
   }
+  if (!words.empty() && words[0] == "test") return test(std::span{words}.subspan(1));
   throw InputError{
-      "give `check MAP [--config FILE]`, or run turbines with `tidal host --plant N`; see --help"};
+      "give `check MAP [--config FILE]` or `test --turbine N`, or run turbines with "
+      "`tidal host --plant N`; see --help"};
 }
 
 }  // namespace

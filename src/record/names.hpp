@@ -35,7 +35,7 @@ constexpr std::string_view name_of(StopCause cause) {
 
 constexpr std::string_view name_of(SensorRule rule) {
   return name_among(rule, "none", "stale", "invalid", "out_of_range", "jumping", "stuck",
-                    "reported", "unwritable");
+                    "reported", "unwritable", "disagrees", "slow", "untested");
 }
 
 constexpr std::string_view name_of(MeasurementQuality quality) {

@@ -18,8 +18,9 @@ PlcTraits with_update(const char* name, std::size_t input, Duration update) {
   return traits;
 }
 
+// Each is as slow as the loop's contract allows.
 std::vector<PlcTraits> slow_plcs() {
-  return {{.name = "slow replies", .poll = 50ms}, with_update("slow speed", rotor_speed, 200ms)};
+  return {{.name = "slow replies", .poll = 40ms}, with_update("slow speed", rotor_speed, 90ms)};
 }
 
 bool stays_parked(DeviceRig& rig, Duration span) {
@@ -165,7 +166,7 @@ TEST(BadReadings, ABrokenSpeedWireStopsATurbineWithASlowDevice) {
 }
 
 TEST(BadReadings, AJumpCountsFromOneMeasurementToTheNext) {
-  DeviceRig rig{{.poll = 50ms}};
+  DeviceRig rig{slow_plcs().front()};
   rig.run_for(40s);
   rig.show(rotor_speed, 0.4);
   EXPECT_TRUE(rig.stops_within(1s));
@@ -335,7 +336,7 @@ TEST(OrdinaryReadings, IncludeARotorThatItsDeviceStoppedDuringAnOutage) {
 TEST(OrdinaryReadings, IncludeThoseThatGrewOldWhileThePlantStoodStill) {
   for (const Duration stall : {60ms, 190ms, 900ms}) {
     DeviceControl control{standard_signals(reference_model)};
-    DeviceValues values{{{{2.0}, {0.0}, {90.0}, {0.0}, {0.0}}}};
+    DeviceValues values{{{{2.0}, {0.0}, {90.0}, {0.0}, {0.0}, {0.0}, {1.0}}}};
     const auto has_alarm_after = [&](Duration slept) {
       for (ChannelValue& channel : values.channels) channel.age += slept;
       if (slept > 200ms) control.on_long_pause(slept);

@@ -1,5 +1,6 @@
 // A real turbine's side in virtual time: the shipped law, the actuator and DeviceControl, in a
-// closed loop with a model of a PLC and its rotor. The PLC has no overspeed switch.
+// closed loop with a model of a PLC and its rotor. Its overspeed switch trips only when a test
+// says so, so that it hides no runaway.
 #pragma once
 
 #include <cmath>
@@ -13,7 +14,7 @@
 
 namespace tidal {
 
-// How a healthy PLC gives the five standard inputs.
+// How a healthy PLC gives the five standard inputs and the second speed.
 struct PlcTraits {
   const char* name = "ordinary";
   std::array<double, 5> step{0.001, 0.001, 0.01, 1, 10};
@@ -22,7 +23,7 @@ struct PlcTraits {
   double flow_sign = 1;
   double flow_noise_m_s = 0;
   Duration stale_after = least_patience;
-  // With these, the rotor is not the one that the turbine's side reckons with.
+  // With these, the rotor is not the one of the ratings.
   std::array<double, 5> gain{1, 1, 1, 1, 1};
   double inertia_factor = 1;
   double pitch_skew = 0;    // the share by which it gets more of the flow at 30 degrees than at 10
@@ -34,8 +35,23 @@ struct PlcTraits {
   double dead_band_deg = 0;   // within which its drive ignores a demand
   double end_stop_deg = Ratings::feathered_deg;
 
+  double drive_rate = 1;  // the share of the rated pitch rate that its drive reaches
+
+  Duration write_every = 10ms;  // the PLC gets a demand this often, and that much later
+  Duration speed_filter{};
+  double speed_noise_rad_s = 0;
+  Duration second_update = 20ms;
+  Duration second_filter{};
+  double second_step = 0.001;
+  double second_gain = 1;
+  double second_ripple = 0;  // a share, at 1.5 Hz, as the drive train twists
+  Ratings ratings{};         // as the site declares them
+
   [[nodiscard]] Ratings true_ratings() const {
-    return {.inertia_kg_m2 = reference_model.inertia_kg_m2 * inertia_factor};
+    Ratings actual = ratings;
+    actual.inertia_kg_m2 *= inertia_factor;
+    actual.pitch_rate_deg_s *= drive_rate;
+    return actual;
   }
 };
 
@@ -61,6 +77,9 @@ class DeviceRig {
   void show(std::size_t input, double value) {
     faults.at(input) = [value](double) { return value; };
   }
+  void show_second(double value) {
+    second_fault = [value](double) { return value; };
+  }
   void restart() { released_ = latch().since; }
   void switch_law(decltype(&pitch_and_brake_law) law) {
     law_ = law;
@@ -75,12 +94,13 @@ class DeviceRig {
   // As after a crash of the program, which keeps only its latch and its locks.
   void restart_plant() {
     control = DeviceControl{signals(), latch().reason};
-    actuator_ = Actuator{{.cycle = cycle}, reference_model, latch(), {}, locks_};
+    actuator_ = Actuator{{.cycle = cycle}, traits_.ratings, latch(), {}, locks_};
     written.reset();
     for (int down = 0; down < 50; ++down) advance_plc();
   }
 
   [[nodiscard]] double measured(std::size_t input) const { return measured_.at(input); }
+  [[nodiscard]] double measured_second() const { return measured_.back(); }
   [[nodiscard]] Latch latch() const { return actuator_.feedback().latch; }
   [[nodiscard]] std::string reason() const { return describe(latch().reason, {}); }
   [[nodiscard]] bool is_parked() const {
@@ -95,25 +115,34 @@ class DeviceRig {
   Rotor rotor{traits_.true_ratings()};
   DeviceControl control{signals()};
   Setpoints setpoints;
-  Format format = first_format;
+  Format format = newest_format;
   double flow_factor = 1;
   bool is_link_down = false;
   std::array<std::function<double(double)>, 5> faults;  // from the last reading to the next
+  std::function<double(double)> second_fault;
+  bool has_switch_tripped = false;
+  bool does_switch_stop_the_rotor = true;
   std::optional<Demand> written;                        // nothing while the PLC is left alone
   double top_speed_rad_s = 0;
   double top_braked_rad_s = 0;  // at which the PLC was told to brake
-  Duration overruled_for{};     // with more torque than was demanded, and for no need
-  Duration restrained_for{};    // whatever the reading
-  double needless_j = 0;        // generated beyond the demand, at a speed that no law would fear
+  double added_torque_nm = 0;   // the most by which it was told more than the actuator demanded
 
  private:
   [[nodiscard]] SignalSet signals() const {
-    SignalSet all = standard_signals(reference_model);
+    SignalSet all = standard_signals(traits_.ratings);
     for (std::size_t index = 0; InputSignal & input : all.inputs) {
       input.update = traits_.update.at(index++);
       input.stale_after = std::max({traits_.stale_after, 3 * input.update, 3 * traits_.poll});
       input.stuck_after = std::max(input.stuck_after, 3 * input.update);
     }
+    all.inputs[standard_input::rotor_speed].step = traits_.step[standard_input::rotor_speed];
+    all.inputs[standard_input::rotor_speed].filter = traits_.speed_filter;
+    all.second_speed.update = traits_.second_update;
+    all.second_speed.filter = traits_.second_filter;
+    all.second_speed.step = traits_.second_step;
+    all.overspeed_switch.stale_after = std::max(traits_.stale_after, 3 * traits_.poll);
+    all.second_speed.stale_after =
+        std::max(all.overspeed_switch.stale_after, 3 * traits_.second_update);
     return all;
   }
 
@@ -121,22 +150,17 @@ class DeviceRig {
     advance_plc();
     control.observe(values_);
     written.reset();
+    if (!actuator_.may_turn_for_test(cycle_)) control.fail_test(ProofFailure::withheld);
     const Demand demand = actuator_.demand(control.speed_rad_s());
     if (const auto outputs = control.advance(cycle, demand)) {
       written = Demand{(*outputs)[0] / 1e3, 1.0 * (*outputs)[1], (*outputs)[2] != 0};
-      const bool reads_true = rotor.speed_rad_s() < control.speed_rad_s() + 0.06;
-      if (written->torque_nm > demand.torque_nm + 1) restrained_for += cycle;
-      if (reads_true && written->torque_nm > demand.torque_nm + 1) overruled_for += cycle;
-      if (rotor.speed_rad_s() < 1.04 * reference_model.speed_rad_s() && !latch().is_set()) {
-        needless_j += (written->torque_nm - demand.torque_nm) * rotor.speed_rad_s() * in_s(cycle) *
-                      reference_model.watts_per_torque_and_speed();
-      }
+      added_torque_nm = std::max(added_torque_nm, written->torque_nm - std::ceil(demand.torque_nm));
       if (written->brake) top_braked_rad_s = std::max(top_braked_rad_s, rotor.speed_rad_s());
     }
     cycle_ = cycle_ + 1;
     actuator_.check_overspeed(control.speed_rad_s(), cycle_, log_);
     actuator_.open(cycle_, true, log_);
-    LawInput input{control.sensors(), setpoints, latch().is_set(), cycle, reference_model};
+    LawInput input{control.sensors(), setpoints, latch().is_set(), cycle, traits_.ratings};
     input.format = format;
     if (std::exchange(is_switching_, false)) input.handover = commanded_;
     commanded_ = law_(memory_, input);
@@ -179,38 +203,73 @@ class DeviceRig {
                              in_s(cycle) / in_s(cycle + traits_.flow_lag));
   }
 
-  void advance_plc() {
+  // What the PLC's drives go by in this cycle.
+  Demand obeyed() {
+    std::optional<Demand> taken = written;
+    if (traits_.write_every > cycle) {
+      if (now_ % traits_.write_every == 0ns) arrived_ = std::exchange(on_its_way_, written);
+      taken = arrived_;
+    }
+    if (has_switch_tripped && does_switch_stop_the_rotor) taken.reset();
     const bool is_slow = rotor.speed_rad_s() < Ratings::braking_speed_rad_s;
+    Demand demand = taken.value_or(is_slow ? Demand{} : Demand{90, rotor.torque_nm(), false});
+    demand.pitch_deg = std::min(demand.pitch_deg, traits_.end_stop_deg);
+    if (std::fabs(demand.pitch_deg - rotor.pitch_deg()) < traits_.dead_band_deg)
+      demand.pitch_deg = rotor.pitch_deg();
+    return demand;
+  }
+
+  double filtered_speed(std::size_t sensor, Duration filter) {
+    return filtered_rad_s_.at(sensor) = std::lerp(filtered_rad_s_.at(sensor), rotor.speed_rad_s(),
+                                                  in_s(cycle) / in_s(cycle + filter));
+  }
+
+  void measure() {
+    const auto noise = [&](double size) { return size * noise_.between(-1.0, 1.0); };
+    const std::array truth{
+        traits_.flow_sign * metered_m_s_.value_or(0) + noise(traits_.flow_noise_m_s),
+        filtered_speed(0, traits_.speed_filter) + noise(traits_.speed_noise_rad_s),
+        rotor.pitch_deg() + traits_.pitch_zero_deg, rotor.torque_nm(), rotor.power_w() - 2'000};
+    const auto take = [&](double& reading, const auto& fault, double sound, double step) {
+      reading = std::round((fault ? fault(reading) : sound) / step) * step;
+    };
+    for (std::size_t input = 0; input < truth.size(); ++input) {
+      if (now_ % traits_.update[input] != 0ns) continue;
+      take(measured_[input], faults[input], truth[input] * traits_.gain[input], traits_.step[input]);
+    }
+    const double twist = 1 + traits_.second_ripple * std::sin(3 * std::numbers::pi * in_s(now_));
+    const double second = filtered_speed(1, traits_.second_filter) * traits_.second_gain * twist;
+    if (now_ % traits_.second_update == 0ns) {
+      take(measured_.back(), second_fault, second, traits_.second_step);
+    }
+  }
+
+  void answer_poll() {
+    values_.read_took = traits_.poll;
+    values_.write_took = written ? traits_.write_every : 0ns;
+    for (std::size_t channel = 0; channel < asked_.size(); ++channel) {
+      values_.channels[channel].age += cycle;
+      if (is_link_down || now_ % traits_.poll != 0ns) continue;
+      const double closed = has_switch_tripped ? 0 : 1;
+      const double value = channel < measured_.size() ? measured_[channel] : closed;
+      values_.channels[channel] = {asked_[channel].value_or(value), traits_.poll};
+      asked_[channel] = value;
+    }
+  }
+
+  void advance_plc() {
     if (is_link_down) {
       written.reset();
       asked_ = {};
     }
-    Demand obeyed = written.value_or(is_slow ? Demand{} : Demand{90, rotor.torque_nm(), false});
-    obeyed.pitch_deg = std::min(obeyed.pitch_deg, traits_.end_stop_deg);
-    if (std::fabs(obeyed.pitch_deg - rotor.pitch_deg()) < traits_.dead_band_deg)
-      obeyed.pitch_deg = rotor.pitch_deg();
-    rotor.obey(obeyed);
+    rotor.obey(obeyed());
     sea_.advance(in_s(cycle));
     const double flow_m_s = sea_.flow_m_s() * flow_factor;
     rotor.advance(in_s(cycle), flow_m_s * share_of_flow(flow_m_s));
     meter_flow();
     top_speed_rad_s = std::max(top_speed_rad_s, rotor.speed_rad_s());
-
-    const std::array truth{traits_.flow_sign * metered_m_s_.value_or(0) +
-                               traits_.flow_noise_m_s * noise_.between(-1.0, 1.0),
-                           rotor.speed_rad_s(), rotor.pitch_deg() + traits_.pitch_zero_deg,
-                           rotor.torque_nm(), rotor.power_w() - 2'000};
-    for (std::size_t input = 0; input < truth.size(); ++input) {
-      if (now_ % traits_.update[input] == 0ns) {
-        const double value =
-            faults[input] ? faults[input](measured_[input]) : truth[input] * traits_.gain[input];
-        measured_[input] = std::round(value / traits_.step[input]) * traits_.step[input];
-      }
-      values_.channels[input].age += cycle;
-      if (is_link_down || now_ % traits_.poll != 0ns) continue;
-      values_.channels[input] = {asked_[input].value_or(measured_[input]), traits_.poll};
-      asked_[input] = measured_[input];
-    }
+    measure();
+    answer_poll();
     now_ += cycle;
   }
 
@@ -219,11 +278,14 @@ class DeviceRig {
   std::optional<double> metered_m_s_;
   Random noise_;
   Duration now_{};
-  std::array<double, 5> measured_{};
-  std::array<std::optional<double>, 5> asked_;
+  std::array<double, 2> filtered_rad_s_{};
+  std::array<double, 6> measured_{};            // the standard inputs, and the second speed
+  std::array<std::optional<double>, 7> asked_;  // and the switch
+  std::optional<Demand> on_its_way_;
+  std::optional<Demand> arrived_;
   DeviceValues values_;
 
-  Actuator actuator_{{.cycle = cycle}, reference_model, {}, {}};
+  Actuator actuator_{{.cycle = cycle}, traits_.ratings, {}, {}};
   decltype(&pitch_and_brake_law) law_ = pitch_and_brake_law;
   LawMemory memory_{};
   Actuation commanded_;

@@ -97,10 +97,17 @@ std::string describe(const SensorAlarm& alarm, const SignalSet& signals) {
   if (signals.input_at(index) == nullptr) return text;
   const InputSignal& input = *signals.input_at(index);
   const double value = input.from_counts(alarm.counts);
+  if (alarm.rule == SensorRule::out_of_range &&
+      (alarm.counts == INT32_MIN || alarm.counts == INT32_MAX)) {
+    // Counts saturate, so this is not the device's number.
+    return fmt::format("{}: it is far outside {:.7g} to {}", text, input.min,
+                       with_unit(input, input.max));
+  }
   switch (alarm.rule) {
     case SensorRule::stuck: return text + " at " + with_unit(input, value);
     case SensorRule::disagrees: return text + ": " + what_disagrees(alarm, signals);
     case SensorRule::slow:
+      if (alarm.counts == 0) return text + ": a read of the driver hangs, and must give up sooner";
       return fmt::format("{}: the loop takes {} ms, and the most is {:g}", text, alarm.counts,
                          in_ms(loop_contract::longest_loop));
     case SensorRule::out_of_range: return input.name + " " + describe_range(input, value);
@@ -296,7 +303,7 @@ std::optional<SensorAlarm> SensorMonitor::compare_power(const InputMeasurements&
                      rounded(std::clamp(expected_w, -2e9, 2e9))};
 }
 
-// A read that hangs has not yet been timed, and shows only in the age of the speed. An alarm here
+// A read that is under way has not yet been timed, and shows only in the age of the speed. An alarm here
 // ends within seconds of its cause, since a bucket of this size would take half a minute to drain.
 std::optional<SensorAlarm> SensorMonitor::time_loop(const DeviceValues& device, Duration elapsed) {
   const InputSignal& speed = signals_.inputs[standard_input::rotor_speed];
@@ -340,7 +347,9 @@ std::optional<SensorAlarm> SensorMonitor::debounce(std::size_t channel,
     return std::nullopt;
   }
   const bool is_bad = measurement.quality != MeasurementQuality::good;
-  if (is_bad) {
+  if (is_stale && device.does_read_hang) {
+    history.latest_breach = {SensorRule::slow};
+  } else if (is_bad) {
     history.latest_breach = {rule_broken_by(measurement.quality), channel_at(channel, signals_),
                              measurement.counts};
   }

@@ -33,6 +33,7 @@ struct DeviceValues {
   // What the last read and the last write took. See loop_contract.hpp.
   Duration read_took{};
   Duration write_took{};
+  bool does_read_hang = false;  // in a driver that Tidal cannot make give up
 };
 
 struct SensorAlarm {

@@ -88,6 +88,10 @@ struct SignalSet {
   [[nodiscard]] std::size_t second_speed_index() const { return inputs.size() + faults.size(); }
   [[nodiscard]] std::size_t switch_index() const { return second_speed_index() + 1; }
   [[nodiscard]] std::size_t channels() const { return switch_index() + 1; }
+  // Whether it is one of the owner's inputs or faults.
+  [[nodiscard]] bool is_declared(std::size_t channel) const {
+    return channel >= standard_input::count && channel < second_speed_index();
+  }
   // Null if the channel is a fault or the switch.
   [[nodiscard]] const InputSignal* input_at(std::size_t channel) const;
   [[nodiscard]] const std::string& channel_name(std::size_t channel) const;

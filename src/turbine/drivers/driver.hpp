@@ -68,10 +68,18 @@ class Driver {
   // Tells the device to stop the turbine by itself.
   virtual DeviceProblem enter_safe_state() = 0;
 
-  // These three serve the commissioning check, and a driver may lack them. The first gives what the
-  // outputs hold now, and then what the heartbeat holds. The second refers to the last read.
+  // If not, a read may hang for ever, and that is the driver's fault rather than a sensor's.
+  [[nodiscard]] virtual bool has_timeouts() const { return false; }
+
+  // The rest serve the commissioning check, and a driver may lack them. The first gives what the
+  // outputs hold now, and then what the heartbeat holds. The next two refer to the last read, and
+  // to the last read back.
   virtual std::vector<ChannelRead> read_back() { return {}; }
   [[nodiscard]] virtual std::vector<OtherDecoding> other_decodings(std::size_t /*channel*/) const {
+    return {};
+  }
+  [[nodiscard]] virtual std::vector<OtherDecoding> other_decodings_of_output(
+      std::size_t /*output*/) const {
     return {};
   }
   [[nodiscard]] virtual RequestCounts requests() const { return {}; }

@@ -26,7 +26,10 @@ DriverThread::~DriverThread() {
 DeviceValues DriverThread::values() {
   const PolledDevice& device = from_device_.newest();
   const Instant now = steady_clock::now();
-  DeviceValues values{.write_failed = device.write_failed || device.is_beat_late};
+  DeviceValues values{.write_failed = device.write_failed || device.is_beat_late,
+                      .read_took = std::max(device.read_took, timing_.poll),
+                      .write_took = device.write_took,
+                      .does_read_hang = now > hangs_from_.load()};
   for (std::size_t index = 0; index < signals_.channels(); ++index) {
     const PolledChannel& channel = device.channels[index];
     if (!channel.value) continue;
@@ -91,6 +94,7 @@ void DriverThread::write_what_is_due() {
   const Instant began = steady_clock::now();
   if (began > deadline) {
     schedule_.on_demands_ceased();
+    device_.write_took = 0ns;
     if ((is_safe_ && is_taken) || !may_enter_safe_state()) return;
     write_problem_ = driver_->enter_safe_state();
     is_safe_ = !write_problem_;
@@ -104,6 +108,8 @@ void DriverThread::write_what_is_due() {
     is_safe_ = false;  // even a write that fails may have reached the device
     driver_->give_up_waiting_at(schedule_.write_deadline(began));
     write_problem_ = driver_->write(outputs, deadline);
+    device_.write_took = steady_clock::now() - began;
+    writing_ += device_.write_took;
     if (!write_problem_) schedule_.on_demand_taken(began, steady_clock::now());
   }
   has_written_ = true;
@@ -114,9 +120,13 @@ void DriverThread::write_what_is_due() {
 
 void DriverThread::read_channels() {
   given_.reset();
-  slowest_reply_ = 0ns;
+  slowest_reply_ = writing_ = 0ns;
   begin_request();
+  const Instant began = asked_at_;
+  if (!driver_->has_timeouts()) hangs_from_ = began + least_patience;
   const std::vector<ChannelRead> reads = driver_->read();
+  hangs_from_ = Instant::max();
+  device_.read_took = steady_clock::now() - began - writing_;
   const ChannelRead& counter = reads.at(signals_.channels());
   if (!counter.value) take_scan_count(std::nullopt);
   take_new_values(reads);

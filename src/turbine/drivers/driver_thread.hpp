@@ -58,10 +58,12 @@ class DriverThread {
     Instant measured;
   };
   struct PolledDevice {
-    std::array<PolledChannel, max_input_signals + max_turbine_faults> channels{};
+    std::array<PolledChannel, max_channels> channels{};
     Instant alive_until = Instant::max();  // while the scan counter stands, when it last changed
     bool write_failed = false;
     bool is_beat_late = false;
+    Duration read_took{};   // by the last poll, without the writes between its requests
+    Duration write_took{};  // by the last demand, while demands keep coming
     std::uint64_t demand_scanned = 0;
     std::array<char, 256> problem{};
   };
@@ -96,8 +98,9 @@ class DriverThread {
   DeviceProblem read_problem_;
   DeviceProblem write_problem_;
   Instant asked_at_;  // when the request in progress began
-  std::bitset<max_input_signals + max_turbine_faults + 1> given_;  // in this poll
+  std::bitset<max_channels + 1> given_;  // in this poll
   Duration slowest_reply_{};                                       // in this poll
+  Duration writing_{};       // in this poll
   RequestSchedule schedule_{timing_.demand_lifetime};
   bool has_written_ = false;
   std::uint64_t demand_taken_ = 0;  // or the safe state in its place
@@ -109,6 +112,7 @@ class DriverThread {
   TripleBuffer<PolledDevice> from_device_;
   TripleBuffer<PostedDemand> to_device_;
   sem_t wake_{};  // unlike a condition variable, it is signalled without a lock
+  std::atomic<Instant> hangs_from_ = Instant::max();  // unless the read has returned by then
   std::atomic<bool> is_ending_ = false;
   std::thread thread_;
 };

@@ -30,8 +30,11 @@ class LibraryDriver final : public Driver {
   LibraryDriver(DriverLibrary library, SignalSet signals)
       : library_(std::move(library)), signals_(std::move(signals)) {
     load();
-    for (const auto& input : signals_.inputs) inputs_.push_back(declared(input));
-    for (const auto& fault : signals_.faults) inputs_.push_back({fault.name.c_str(), ""});
+    for (std::size_t channel = 0; channel < signals_.channels(); ++channel) {
+      const InputSignal* input = signals_.input_at(channel);
+      inputs_.push_back(
+          {signals_.channel_name(channel).c_str(), input != nullptr ? input->unit.c_str() : ""});
+    }
     for (const auto& output : signals_.outputs) {
       outputs_.push_back(declared(output));
       safe_.push_back({output.safe.value_or(0), 0, output.safe ? TIDAL_GOOD : TIDAL_NO_VALUE});

@@ -65,9 +65,8 @@ std::vector<ChannelRead> ModbusDriver::read_so_far() const {
 }
 
 std::vector<ChannelRead> ModbusDriver::read_back() {
-  std::vector<PointRead> reads;
-  read_points(written_, write_blocks_, reads);
-  return decoded(written_, reads);
+  read_points(written_, write_blocks_, last_read_back_);
+  return decoded(written_, last_read_back_);
 }
 
 DeviceProblem ModbusDriver::write(std::span<const double> outputs, WriteDeadline deadline) {
@@ -101,15 +100,25 @@ DeviceProblem ModbusDriver::enter_safe_state() {
 }
 
 std::vector<OtherDecoding> ModbusDriver::other_decodings(std::size_t channel) const {
-  if (last_read_.empty() || last_read_[channel].failure) return {};
-  const ModbusPoint& point = device_.channels[channel];
+  if (last_read_.empty()) return {};
+  return decoded_otherwise(device_.channels[channel], last_read_[channel]);
+}
+
+std::vector<OtherDecoding> ModbusDriver::other_decodings_of_output(std::size_t output) const {
+  if (last_read_back_.empty()) return {};
+  return decoded_otherwise(written_[output], last_read_back_[output]);
+}
+
+std::vector<OtherDecoding> ModbusDriver::decoded_otherwise(const ModbusPoint& point,
+                                                           const PointRead& read) {
+  if (read.failure) return {};
   std::vector<OtherDecoding> others;
   const auto add = [&](const char* setting, PointType type, WordOrder order) {
     ModbusPoint other = point;
     other.type = type;
     other.word_order = order;
     if (other.width() != point.width() || (type == point.type && order == point.word_order)) return;
-    others.push_back({setting, other.decode(last_read_[channel].words)});
+    others.push_back({setting, other.decode(read.words)});
   };
   add(R"(word_order = "high_first")", point.type, WordOrder::high_first);
   add(R"(word_order = "low_first")", point.type, WordOrder::low_first);

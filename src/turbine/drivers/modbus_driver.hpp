@@ -30,8 +30,11 @@ class ModbusDriver final : public Driver {
   void give_up_waiting_at(WriteDeadline time) override { connection_.give_up_waiting_at(time); }
   DeviceProblem write(std::span<const double> outputs, WriteDeadline deadline) override;
   DeviceProblem enter_safe_state() override;
+  [[nodiscard]] bool has_timeouts() const override { return true; }
   std::vector<ChannelRead> read_back() override;
   [[nodiscard]] std::vector<OtherDecoding> other_decodings(std::size_t channel) const override;
+  [[nodiscard]] std::vector<OtherDecoding> other_decodings_of_output(
+      std::size_t output) const override;
   [[nodiscard]] RequestCounts requests() const override {
     return {static_cast<int>(read_blocks_.size()), static_cast<int>(write_blocks_.size())};
   }
@@ -48,6 +51,8 @@ class ModbusDriver final : public Driver {
   std::optional<ModbusFailure> read_block(std::span<const ModbusPoint> points,
                                           const ModbusBlock& block, std::span<PointRead> reads);
   std::optional<ModbusFailure> write_point(const ModbusPoint& point, double value);
+  static std::vector<OtherDecoding> decoded_otherwise(const ModbusPoint& point,
+                                                      const PointRead& read);
   static std::vector<ChannelRead> decoded(std::span<const ModbusPoint> points,
                                           std::span<const PointRead> reads);
 
@@ -59,6 +64,7 @@ class ModbusDriver final : public Driver {
   std::vector<ModbusBlock> write_blocks_;
   ModbusConnection connection_;
   std::vector<PointRead> last_read_;
+  std::vector<PointRead> last_read_back_;
   std::function<void()> between_requests_;
   int heartbeat_ = 0;
 };

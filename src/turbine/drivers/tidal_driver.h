@@ -36,7 +36,9 @@ struct TidalValue {
 struct TidalSetup {
   const char* settings; /* from the map, for the driver to interpret */
   int input_count;
-  const struct TidalSignal* inputs; /* the map's inputs, and then its faults */
+  /* The map's inputs, then its faults, and last "second_speed" and "overspeed_switch". The speeds
+   * must come from two sensors. Unlike a fault, the switch must read 0 once it has tripped. */
+  const struct TidalSignal* inputs;
   int output_count;
   const struct TidalSignal* outputs;
 };

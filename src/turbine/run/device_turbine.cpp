@@ -13,10 +13,11 @@ constexpr Duration longest_wake = 500us;
 }  // namespace
 
 DeviceTurbine::DeviceTurbine(const SignalSet& signals, DriverThread& device, Duration boot,
-                             TripleBuffer<DeviceReport>& reports, StopReason stopped_for,
+                             TripleBuffer<DeviceReport>& reports, const ProofOrders& orders, StopReason stopped_for,
                              const StuckValues& stuck)
     : device_(device),
       reports_(reports),
+      orders_(orders),
       channels_(signals.channels()),
       ready_by_(steady_clock::now() + boot),
       control_(signals, stopped_for, stuck) {}
@@ -33,6 +34,7 @@ bool DeviceTurbine::is_ready() {
 
 void DeviceTurbine::advance(Duration cycle, const Demand& demand) {
   read_if_due();
+  supervise_test();
   const std::optional<OutputCounts> outputs = control_.advance(cycle, demand);
   const bool was_driving = std::exchange(is_driving_, outputs.has_value());
   if (outputs) {
@@ -65,14 +67,27 @@ void DeviceTurbine::read_if_due() {
     control_.on_long_pause(now - *read_at_);
   }
   read_at_ = now;
+  control_.set_tested(orders_.is_tested);
   control_.observe(device_.values());
   report();
+}
+
+void DeviceTurbine::supervise_test() {
+  const std::uint32_t asked_for = orders_.tests_asked_for;
+  if (std::exchange(tests_begun_, asked_for) != asked_for) control_.begin_test();
+  if (!may_be_tested_) control_.fail_test(ProofFailure::withheld);
+  if (steady_clock::now() > orders_.supervised_until.load()) {
+    control_.fail_test(ProofFailure::unsupervised);
+  }
 }
 
 void DeviceTurbine::report() {
   DeviceReport report{.alarm = instruments().alarm(),
                       .faults = instruments().faults(),
-                      .stuck = instruments().stuck_values()};
+                      .stuck = instruments().stuck_values(),
+                      .may_be_tested = may_be_tested_,
+                      .tests_begun = tests_begun_};
+  if (const std::optional<ProofTest>& test = control_.test()) report.test = test->progress();
   device_.problem().copy(report.problem.data(), report.problem.size() - 1);
   reports_.put(report);
 }

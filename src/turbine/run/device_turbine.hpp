@@ -2,6 +2,8 @@
 // TurbineModel. None of its calls waits for the device or allocates.
 #pragma once
 
+#include <atomic>
+
 #include "core/actuator/device_control.hpp"
 #include "core/actuator/turbine_node.hpp"
 #include "turbine/drivers/driver_thread.hpp"
@@ -14,18 +16,32 @@ struct DeviceReport {
   std::array<char, 256> problem{};  // the driver's
   std::bitset<max_turbine_faults> faults;
   std::optional<StuckValues> stuck;  // from the first report on
+  bool may_be_tested = false;
+  std::uint32_t tests_begun = 0;
+  ProofProgress test{};  // of the last of those
+};
+
+// What that thread leaves for the cycle. See proof_server.hpp.
+struct ProofOrders {
+  std::atomic<bool> is_tested = false;
+  std::atomic<std::uint32_t> tests_asked_for = 0;
+  // The cycle keeps this time itself, so a test ends even if that thread hangs.
+  std::atomic<std::chrono::steady_clock::time_point> supervised_until{};
 };
 
 class DeviceTurbine {
  public:
-  // `device` and `reports` must outlive it.
+  // `device`, `reports` and `orders` must outlive it.
   DeviceTurbine(const SignalSet& signals, DriverThread& device, Duration boot,
-                TripleBuffer<DeviceReport>& reports, StopReason stopped_for = {},
+                TripleBuffer<DeviceReport>& reports, const ProofOrders& orders, StopReason stopped_for = {},
                 const StuckValues& stuck = {});
 
   // False until the device has given every signal, or has had `boot` to do so. Signals that are
   // missing would latch a stop.
   bool is_ready();
+
+  // Whether a proof test may turn the rotor in the cycles that follow.
+  void permit_test(bool is_permitted) { may_be_tested_ = is_permitted; }
 
   void advance(Duration cycle, const Demand& demand);
   Sensors read_sensors();
@@ -42,16 +58,20 @@ class DeviceTurbine {
   using Instant = std::chrono::steady_clock::time_point;
 
   void read_if_due();
+  void supervise_test();
   void report();
 
   DriverThread& device_;
   TripleBuffer<DeviceReport>& reports_;
+  const ProofOrders& orders_;
   std::size_t channels_;
   Instant ready_by_;
   bool is_ready_ = false;
 
   DeviceControl control_;
   bool is_driving_ = false;
+  bool may_be_tested_ = false;
+  std::uint32_t tests_begun_ = 0;
   std::optional<Instant> read_at_;
   std::uint64_t receipt_for_ = 0;  // a demand's number
 };

@@ -34,7 +34,8 @@ struct DriverLaunch {
   };
 
   DriverLibrary library;
-  std::vector<LaunchedSignal> channels;
+  std::vector<LaunchedSignal> channels;  // but for the two that every turbine has last
+  std::string second_speed_unit;
   std::vector<LaunchedSignal> outputs;
 };
 
@@ -90,7 +91,7 @@ class DriverProcess final : public Driver {
 
   std::vector<ChannelRead> read() override {
     const DriverReply reply = call({DriverFunction::read});
-    const std::size_t count = launch_.channels.size() + 1;
+    const std::size_t count = launch_.channels.size() + 3;  // with those two, and the scan counter
     return reply.reads.size() == count ? reply.reads
                                        : std::vector(count, ChannelRead{.problem = reply.problem});
   }
@@ -214,6 +215,7 @@ std::unique_ptr<Driver> driver_in_process(const std::filesystem::path& program, 
   DriverLaunch launch{library};
   for (const auto& input : signals.inputs) launch.channels.push_back({input.name, input.unit});
   for (const auto& fault : signals.faults) launch.channels.push_back({fault.name});
+  launch.second_speed_unit = signals.second_speed.unit;
   for (const auto& out : signals.outputs) launch.outputs.push_back({out.name, out.unit, out.safe});
   return std::make_unique<DriverProcess>(program, turbine, std::move(launch));
 }
@@ -228,6 +230,7 @@ int serve_driver() {
   if (!receive_from(socket, launch)) return 1;
   SignalSet signals;
   for (const auto& each : launch.channels) signals.inputs.push_back({{each.name, each.unit}});
+  signals.second_speed.unit = launch.second_speed_unit;
   for (const auto& each : launch.outputs) {
     signals.outputs.push_back({{each.name, each.unit}, each.safe});
   }

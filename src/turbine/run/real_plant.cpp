@@ -8,6 +8,7 @@
 #include "os/system.hpp"
 #include "turbine/run/device_turbine.hpp"
 #include "turbine/run/driver_process.hpp"
+#include "turbine/run/proof_server.hpp"
 #include "turbine/run/stuck_file.hpp"
 #include "turbine/setup/pinned_maps.hpp"
 
@@ -51,12 +52,17 @@ std::unique_ptr<Driver> driver_in_service(TurbineId turbine, const TurbineMap& m
 class LoggedDevice {
  public:
   LoggedDevice(TurbineId turbine, const TurbineMap& map, Duration cycle,
-               const std::string& data_folder)
+               const os::PlantArgs& args)
       : map_(map),
-        stuck_file_(data_folder, turbine, map.declared.signals),
+        stuck_file_(args.data_folder, turbine, map.declared.signals),
+        record_(args.data_folder, args.config_folder, turbine, map),
         thread_(driver_in_service(turbine, map), map.declared.signals,
                 {map.timing.poll,
-                 std::max(map.timing.demand_lifetime, limits::watchdog_cycles * cycle)}) {}
+                 std::max(map.timing.demand_lifetime, limits::watchdog_cycles * cycle)}) {
+    orders_.is_tested = record_.is_passed();
+  }
+
+  TestedTurbine for_tests() { return {map_.declared.signals, record_, orders_, reports_}; }
 
   DeviceTurbine turbine(const Latch& latch) {
     const StuckValues stuck = stuck_file_.read();
@@ -64,6 +70,7 @@ class LoggedDevice {
             thread_,
             map_.boot,
             reports_,
+            orders_,
             latch.reason,
             latch.is_set() ? stuck : StuckValues{}};
   }
@@ -89,6 +96,8 @@ class LoggedDevice {
  private:
   const TurbineMap& map_;
   StuckFile stuck_file_;
+  ProofRecord record_;
+  ProofOrders orders_;
   DriverThread thread_;
   TripleBuffer<DeviceReport> reports_;
   std::string logged_problem_;
@@ -122,12 +131,16 @@ void run_real_plant(const os::ChildContext& context) {
   const PlantMaps maps = read_maps(args);
   const Duration cycle = args.turbines.at(0).node_config.timetable.timing.cycle;
   std::map<TurbineId, LoggedDevice> devices;
+  std::map<TurbineId, TestedTurbine> tested;
   for (const auto& [turbine, map] : maps.sound) {
-    devices.try_emplace(turbine, turbine, map, cycle, args.data_folder);
+    LoggedDevice& device = devices.try_emplace(turbine, turbine, map, cycle, args).first->second;
+    tested.emplace(turbine, device.for_tests());
   }
-  const std::jthread logger{[&devices](const std::stop_token& stop) {
+  ProofServer tests{args.data_folder, std::move(tested)};
+  const std::jthread logger{[&devices, &tests](const std::stop_token& stop) {
     for (; !stop.stop_requested(); std::this_thread::sleep_for(log_period)) {
       for (auto& [turbine, device] : devices) device.log_change(turbine);
+      tests.serve();
     }
   }};
 

@@ -11,6 +11,15 @@
 
 namespace tidal {
 
+bool replace_durably(const std::filesystem::path& file, std::string_view text) {
+  const std::string draft = file.string() + ".draft";
+  const os::Descriptor opened{
+      ::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644)};
+  return ::write(opened.number(), text.data(), text.size()) == std::ssize(text) &&
+         ::fdatasync(opened.number()) == 0 && ::rename(draft.c_str(), file.c_str()) == 0 &&
+         os::sync_folder_and_path(file.parent_path());
+}
+
 StuckFile::StuckFile(const std::filesystem::path& data_folder, TurbineId turbine,
                      const SignalSet& signals)
     : file_(data_folder / fmt::format("stuck-inputs-{}", turbine)), signals_(signals) {}
@@ -45,12 +54,7 @@ bool StuckFile::write(const StuckValues& values) const {
   for (std::size_t index = 0; const InputSignal& input : signals_.inputs) {
     if (const auto counts = values.at(index++)) text += fmt::format("{} {}\n", input.name, *counts);
   }
-  const std::string draft = file_.string() + ".draft";
-  const os::Descriptor opened{
-      ::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644)};
-  return ::write(opened.number(), text.data(), text.size()) == std::ssize(text) &&
-         ::fdatasync(opened.number()) == 0 && ::rename(draft.c_str(), file_.c_str()) == 0 &&
-         os::sync_folder_and_path(file_.parent_path());
+  return replace_durably(file_, text);
 }
 
 }  // namespace tidal

@@ -9,6 +9,10 @@
 
 namespace tidal {
 
+// Leaves the file with its old text or with the new, whenever the power fails. Returns whether the
+// disk has the new.
+[[nodiscard]] bool replace_durably(const std::filesystem::path& file, std::string_view text);
+
 // Each line has an input's name, and the counts at which it stands.
 class StuckFile {
  public:

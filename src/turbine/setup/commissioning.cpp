@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/sensors/comparisons.hpp"
+#include "core/sensors/loop_contract.hpp"
+
 namespace tidal {
 namespace {
 
@@ -19,6 +22,35 @@ bool is_vanishing(double value) { return value != 0 && std::fabs(value) < 1e-20;
 
 std::string shown(const std::optional<double>& value) {
   return value ? fmt::format("{:.7g}", *value + 0.0) : "-";  // adding zero turns -0 into 0
+}
+
+bool has_own_word_order(std::optional<TomlTable> section) {
+  return section && section->has("word_order");
+}
+
+// A device has one word order for all its signals, as a rule. A key that mends one signal alone
+// would leave the others swapped.
+std::string hints_from(const std::vector<OtherDecoding>& others, const SignalScale& signal,
+                       const std::optional<TomlTable>& section) {
+  std::string hints;
+  for (const OtherDecoding& other : others) {
+    if (!signal.is_in_range(other.value) || is_vanishing(other.value)) continue;
+    const bool is_for_all = other.setting.starts_with("word_order") && !has_own_word_order(section);
+    hints += fmt::format("; with {}{} it would be {}", other.setting,
+                         is_for_all ? " under [modbus]" : "", shown(other.value));
+  }
+  return hints;
+}
+
+// `advice` is for a value out of range, if there are no hints.
+std::string problem_with_value(const SignalScale& signal, double value, const std::string& hints,
+                               const std::string& advice) {
+  if (!std::isfinite(value)) return "is invalid, or not a number" + hints;
+  if (!signal.is_in_range(value)) {
+    return describe_range(signal, value) + (hints.empty() ? advice : hints);
+  }
+  return is_vanishing(value) ? fmt::format("is {}, which no device means{}", shown(value), hints)
+                             : "";
 }
 
 std::string row(std::string_view kind, std::string_view name, std::string_view value,
@@ -44,7 +76,7 @@ Commissioning::Commissioning(const TurbineMap& map, Driver& driver)
 
 void Commissioning::add(const std::vector<ChannelRead>& reads, Duration took, Duration at) {
   slowest_ = std::max(slowest_, took);
-  quickest_ = std::min(quickest_, took);
+  reads_took_.push_back(took);
   watched_ = at;
   const ChannelRead& counter = reads.at(channels_.size());
   scans_.observe(counter.value, at);
@@ -87,27 +119,60 @@ Duration Commissioning::time_in_use(Duration read) const {
   return std::max(std::max(read, map_.timing.poll) + read, now.time_since_epoch() + reply);
 }
 
-void Commissioning::report_heartbeat(CommissioningReport& report) const {
+// The check writes nothing, so each request of a write is taken to last as long as one of a read's.
+// A library's writes are timed only in service.
+void Commissioning::report_loop(CommissioningReport& report) const {
+  std::vector<Duration> reads = reads_took_;
+  std::ranges::sort(reads);
   const auto [to_read, to_write] = driver_.requests();
-  const Duration beat = quickest_ / to_read * (1 + to_write);
-  const Duration limit = RequestSchedule{map_.timing.demand_lifetime}.longest_beat();
-  if (beat <= limit) return;
+  const Duration usual_read = reads.at(reads.size() / 2);
+  const Duration read = std::max(usual_read, map_.timing.poll);
+  const Duration write = usual_read / to_read * to_write;
+  const InputSignal& speed = signals_.inputs[standard_input::rotor_speed];
+  const Duration loop = loop_contract::loop_time(speed, read, write);
+  const double most_ms = in_ms(loop_contract::longest_loop);
+  report.table += fmt::format("The loop takes {:g} ms{}, and may take {:g}.\n", std::ceil(in_ms(loop)),
+                              to_write == 0 ? " and two writes" : "", most_ms);
+  if (loop <= loop_contract::longest_loop) return;
   report.problems.push_back(located(
-      {},
-      fmt::format("the device is too slow for its watchdog: demands would be {:g} ms apart, and "
-                  "the most is {:g}; put the outputs side by side, or make it answer sooner",
-                  std::ceil(in_ms(beat)), in_ms(limit))));
+      {}, fmt::format("the device is too slow: the speed's update and filter of {:g} ms, two reads "
+                      "of {:.0f} ms and two writes of {:.0f} ms come to over {:g}; put the signals "
+                      "side by side, or make the device measure and answer sooner",
+                      in_ms(speed.lag()), in_ms(read), in_ms(write), most_ms)));
+}
+
+// This finds a wrong scale only if the rotor happens to turn.
+void Commissioning::report_speeds(CommissioningReport& report) const {
+  const std::size_t index = signals_.second_speed_index();
+  const WatchedChannel& first = channels_[standard_input::rotor_speed];
+  const WatchedChannel& second = channels_[index];
+  if (!first.last || !second.last || !first.problem.empty() || !second.problem.empty()) return;
+  const InputSignal& first_signal = signals_.inputs[standard_input::rotor_speed];
+  if (!SpeedComparison{signals_}.are_apart(first_signal.to_counts(*first.last) / 1e6,
+                                           signals_.second_speed.to_counts(*second.last) / 1e6)) {
+    return;
+  }
+  report.problems.push_back(located(
+      map_.declared.channel_sections[index],
+      fmt::format("second_speed is {}, but rotor_speed is {}: both must be the rotor's speed, so "
+                  "divide a generator's by the gear ratio in `scale`",
+                  with_unit(signals_.second_speed, *second.last),
+                  with_unit(first_signal, *first.last))));
 }
 
 std::string Commissioning::problem_with(std::size_t channel, const ChannelRead& read,
                                         Duration took) const {
   if (!read.value) return "cannot be read: " + read.problem;
-  if (channel < signals_.inputs.size()) {
-    if (std::string problem = problem_with_value(channel, *read.value); !problem.empty()) {
+  if (signals_.input_at(channel) != nullptr) {
+    if (std::string problem = problem_with_input(channel, *read.value); !problem.empty()) {
       return problem;
     }
+  } else if (!std::isfinite(*read.value)) {
+    return "is invalid";
+  } else if (channel == signals_.switch_index()) {
+    if (*read.value == 0) return "reads 0, which means tripped: reset it, or check its wiring";
   } else if (*read.value != 0) {
-    return std::isfinite(*read.value) ? "is reported by the turbine" : "is invalid";
+    return "is reported by the turbine";
   }
   const double oldest_ms = read.age_ms + in_ms(time_in_use(took));
   const double limit_ms = in_ms(signals_.stale_after(channel));
@@ -117,19 +182,32 @@ std::string Commissioning::problem_with(std::size_t channel, const ChannelRead& 
       limit_ms, std::ceil(oldest_ms));
 }
 
-std::string Commissioning::problem_with_value(std::size_t input, double value) const {
-  const InputSignal& signal = signals_.inputs[input];
-  std::string hints;
-  for (const OtherDecoding& other : driver_.other_decodings(input)) {
-    if (!signal.is_in_range(other.value) || is_vanishing(other.value)) continue;
-    hints += fmt::format("; with {} it would be {}", other.setting, shown(other.value));
+std::string Commissioning::problem_with_input(std::size_t channel, double value) const {
+  const InputSignal& signal = *signals_.input_at(channel);
+  const std::string hints = hints_from(driver_.other_decodings(channel), signal,
+                                       map_.declared.channel_sections[channel]);
+  return problem_with_value(signal, value, hints, "; check its unit and scale");
+}
+
+std::string Commissioning::problem_with_output(std::size_t output, double value) const {
+  const OutputSignal& signal = signals_.outputs[output];
+  const std::optional<TomlTable>& section = map_.declared.output_sections[output];
+  const std::vector<OtherDecoding> others = driver_.other_decodings_of_output(output);
+  std::string problem = problem_with_value(signal, value, hints_from(others, signal, section),
+                                           "; check that the address is this output's");
+  // Zero reads the same in either order, and a parked turbine's torque demand is zero.
+  const bool hides_its_order = std::ranges::any_of(others, [&](const OtherDecoding& other) {
+    return other.setting.starts_with("word_order") && other.value == value;
+  });
+  const auto any_has_own = [](const auto& sections) {
+    return std::ranges::any_of(sections, has_own_word_order);
+  };
+  if (!problem.empty() || !hides_its_order || has_own_word_order(section) ||
+      !(any_has_own(map_.declared.channel_sections) || any_has_own(map_.declared.output_sections))) {
+    return problem;
   }
-  if (!std::isfinite(value)) return "is invalid, or not a number" + hints;
-  if (!signal.is_in_range(value)) {
-    return describe_range(signal, value) + (hints.empty() ? "; check its unit and scale" : hints);
-  }
-  return is_vanishing(value) ? fmt::format("is {}, which no sensor measures{}", shown(value), hints)
-                             : "";
+  return "does not show its word order, and another signal has its own: move that `word_order` "
+         "under [modbus], or give this output one too";
 }
 
 std::string Commissioning::stuck_problem(std::size_t channel) const {
@@ -145,10 +223,11 @@ std::string Commissioning::stuck_problem(std::size_t channel) const {
 CommissioningReport Commissioning::finish() {
   CommissioningReport report{row("KIND", "NAME", "VALUE", "UNIT", "SEEN")};
   report_channels(report);
+  report_speeds(report);
   report_scans(report);
   report_outputs(report);
-  if (device_answers()) report_heartbeat(report);
   report.table += fmt::format("\nThe slowest read took {:.1f} ms.\n", in_ms(slowest_));
+  if (device_answers()) report_loop(report);
   return report;
 }
 
@@ -160,8 +239,10 @@ void Commissioning::report_channels(CommissioningReport& report) const {
     problems.push_back(channel.problem.empty() ? stuck_problem(index) : channel.problem);
     if (channel.last_read.is_left_out)
       problems.back() = problem_with(index, channel.last_read, 0ns);
-    if (index >= signals_.inputs.size()) {
+    if (signals_.input_at(index) == nullptr) {
+      const bool is_switch = index == signals_.switch_index();
       const char* state = channel.last == 0.0 ? "clear" : "PRESENT";
+      if (is_switch) state = channel.last == 0.0 ? "TRIPPED" : "closed";
       report.table += row("fault", name, channel.last ? state : "-", "", "");
       continue;
     }
@@ -170,7 +251,7 @@ void Commissioning::report_channels(CommissioningReport& report) const {
       const auto [least, most] = *channel.extremes;
       seen = least == most ? "steady" : fmt::format("{} to {}", shown(least), shown(most));
     }
-    report.table += row("input", name, shown(channel.last), signals_.inputs[index].unit, seen);
+    report.table += row("input", name, shown(channel.last), signals_.input_at(index)->unit, seen);
   }
 
   // A device that is down or slow is one problem, and not one for each signal.
@@ -233,10 +314,9 @@ void Commissioning::report_outputs(CommissioningReport& report) {
       report.problems.push_back(
           located(section, fmt::format("{} cannot be read back: {}", signal.name, read.problem),
                   section ? "" : "heartbeat_address"));
-    } else if (index < outputs && !signal.is_in_range(*read.value)) {
-      report.problems.push_back(
-          located(section, fmt::format("{} {}; check that the address is this output's",
-                                       signal.name, describe_range(signal, *read.value))));
+    } else if (index < outputs) {
+      const std::string problem = problem_with_output(index, *read.value);
+      if (!problem.empty()) report.problems.push_back(located(section, signal.name + " " + problem));
     }
   }
 }

@@ -38,14 +38,16 @@ class Commissioning {
 
   [[nodiscard]] std::string problem_with(std::size_t channel, const ChannelRead& read,
                                          Duration took) const;
-  [[nodiscard]] std::string problem_with_value(std::size_t input, double value) const;
+  [[nodiscard]] std::string problem_with_input(std::size_t channel, double value) const;
+  [[nodiscard]] std::string problem_with_output(std::size_t output, double value) const;
   [[nodiscard]] std::string stuck_problem(std::size_t channel) const;
   void report_channels(CommissioningReport& report) const;
   [[nodiscard]] bool device_answers() const;
   [[nodiscard]] std::string scans_problem() const;
   void report_scans(CommissioningReport& report) const;
   [[nodiscard]] Duration time_in_use(Duration read) const;
-  void report_heartbeat(CommissioningReport& report) const;
+  void report_speeds(CommissioningReport& report) const;
+  void report_loop(CommissioningReport& report) const;
   void report_outputs(CommissioningReport& report);
   [[nodiscard]] std::string located(const std::optional<TomlTable>& section,
                                     const std::string& problem, std::string_view key = "") const;
@@ -57,7 +59,7 @@ class Commissioning {
   ScanWatch scans_;
   std::string scans_unread_;  // why, the first time
   Duration longest_scan_{};
-  Duration quickest_ = Duration::max();
+  std::vector<Duration> reads_took_;
   Duration slowest_{};
   Duration watched_{};
 };

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "config/signal_sections.hpp"
+#include "turbine/setup/protection.hpp"
 
 namespace tidal {
 namespace {
@@ -77,6 +78,11 @@ Duration usual_stale_after(Duration update, Duration poll) {
   return std::max({least_patience, 3 * update, 3 * poll});
 }
 
+void read_fault(TomlTable& section, TurbineFault& fault, Duration poll) {
+  fault.stale_after = read_milliseconds(section, "stale_after_ms", 2 * poll, longest_stale,
+                                        usual_stale_after(0ns, poll));
+}
+
 void read_input(TomlTable& section, InputSignal& input, bool is_standard, Duration poll) {
   const double unit_size = read_scale(section, input, is_standard);
   if (input.max_change_per_s) *input.max_change_per_s /= unit_size;
@@ -86,7 +92,9 @@ void read_input(TomlTable& section, InputSignal& input, bool is_standard, Durati
   input.update = read_milliseconds(section, "update_ms", 1ms, longest_stale / 3, input.update);
   input.stale_after = read_milliseconds(section, "stale_after_ms", 2 * poll, longest_stale,
                                         usual_stale_after(input.update, poll));
+}
 
+void read_stuck_after(TomlTable& section, InputSignal& input, Duration poll) {
   const Duration least_stuck = 3 * std::max(input.update, poll);
   if (input.stuck_after != 0ns) input.stuck_after = std::max(input.stuck_after, least_stuck);
   input.stuck_after = read_milliseconds(section, "stuck_after_ms", 0ns, 24h, input.stuck_after);
@@ -159,6 +167,25 @@ std::vector<std::optional<TomlTable>> match_sections(std::vector<TomlTable> sect
   return matched;
 }
 
+void read_protection(TomlTable& root, SignalDeclarations& declared, Duration poll) {
+  SignalSet& signals = declared.signals;
+  // A Modbus map that lacks this section is refused for lacking its address.
+  if (std::optional<TomlTable>& first = declared.channel_sections[standard_input::rotor_speed]) {
+    read_speed_keys(*first, signals.inputs[standard_input::rotor_speed], signals.ratings, poll);
+  }
+  TomlTable second = root.table(second_speed_name);
+  read_input(second, signals.second_speed, true, poll);
+  read_speed_keys(second, signals.second_speed, signals.ratings, poll);
+
+  TomlTable overspeed = root.table(overspeed_switch_name);
+  if (overspeed.has("inverted")) {
+    overspeed.refuse("inverted",
+                     "must go: wire the switch to read 0 once it has tripped, as a broken wire does");
+  }
+  read_fault(overspeed, signals.overspeed_switch, poll);
+  declared.channel_sections.insert(declared.channel_sections.end(), {second, overspeed});
+}
+
 Ratings read_ratings(TomlTable section) {
   Ratings ratings;
   for_each_rating(ratings, [&]<typename T>(const char* key, T& field, T least, T most) {
@@ -180,6 +207,7 @@ Duration read_milliseconds(TomlTable& section, std::string_view key, Duration le
 }
 
 SignalDeclarations read_declarations(TomlTable& root, Duration poll) {
+  require_protection(root);
   const Ratings ratings = read_ratings(root.table("ratings"));
   SignalSet signals = standard_signals(ratings);
   std::set<std::string> taken{"heartbeat", "scan_counter"};
@@ -191,8 +219,9 @@ SignalDeclarations read_declarations(TomlTable& root, Duration poll) {
 
   TomlTable empty = TomlTable::parse("", "");
   for (std::size_t index = 0; index < channels.size(); ++index) {
-    read_input(channels[index] ? *channels[index] : empty, signals.inputs[index],
-               index < standard_input::count, poll);
+    TomlTable& section = channels[index] ? *channels[index] : empty;
+    read_input(section, signals.inputs[index], index < standard_input::count, poll);
+    read_stuck_after(section, signals.inputs[index], poll);
   }
   for (std::size_t index = 0; index < channels.size(); ++index) {
     if (channels[index]) read_cross_check(*channels[index], signals.inputs, index);
@@ -202,11 +231,12 @@ SignalDeclarations read_declarations(TomlTable& root, Duration poll) {
     read_output(*outputs[index], signals.outputs[index], index < standard_output::count);
   }
   for (std::size_t index = 0; index < faults.size(); ++index) {
-    signals.faults[index].stale_after = read_milliseconds(
-        *faults[index], "stale_after_ms", 2 * poll, longest_stale, usual_stale_after(0ns, poll));
+    read_fault(*faults[index], signals.faults[index], poll);
     channels.push_back(faults[index]);
   }
-  return {std::move(signals), ratings, std::move(channels), std::move(outputs)};
+  SignalDeclarations declared{std::move(signals), ratings, std::move(channels), std::move(outputs)};
+  read_protection(root, declared, poll);
+  return declared;
 }
 
 }  // namespace tidal

@@ -10,6 +10,15 @@ namespace {
 
 enum class PointUse : std::uint8_t { input, fault, output };
 
+// A site may have declared its second speed or its switch as a signal of its own, to see it in the
+// status. So the owner's channels may share an address with those two, which protect the rotor.
+enum class PointRole : std::uint8_t { standard, owners, protective };
+
+PointRole role_of(std::size_t channel, const SignalSet& signals) {
+  if (signals.is_declared(channel)) return PointRole::owners;
+  return channel < standard_input::count ? PointRole::standard : PointRole::protective;
+}
+
 WordOrder read_word_order(TomlTable& section, WordOrder fallback) {
   return static_cast<WordOrder>(section.choice("word_order", {"high_first", "low_first"},
                                                static_cast<std::size_t>(fallback)));
@@ -106,14 +115,26 @@ std::optional<std::string> lost_steps(const ModbusPoint& point, const SignalScal
 }
 
 // A register that wraps around in normal running would look fine on a parked turbine.
-double highest_in_service(const SignalDeclarations& declared, std::size_t input) {
-  const Ratings& rated = declared.ratings;
+double highest_in_service(const InputSignal& own, std::size_t input, const Ratings& rated) {
   const std::array<double, standard_input::count> in_standard_units{
       Ratings::cut_out_m_s, rated.trip_speed_rad_s(), Ratings::feathered_deg,
       rated.peak_torque_nm(), 1.3 * rated.power_w};
   const InputSignal standard = standard_signals(rated).inputs[input];
-  const InputSignal& own = declared.signals.inputs[input];
   return std::min(own.max, own.from_counts(standard.to_counts(in_standard_units.at(input))));
+}
+
+// A speed's step is part of the loop's contract, and cannot be finer than its register's.
+void check_speed(const TomlTable& section, const ModbusPoint& point, const InputSignal& speed,
+                 const Ratings& rated) {
+  refuse_unless_it_holds(section, point, speed,
+                         highest_in_service(speed, standard_input::rotor_speed, rated));
+  const double step = std::fabs(point.scale);
+  if (point.type == PointType::float32 || speed.to_counts(speed.step) >= speed.to_counts(step)) {
+    return;
+  }
+  section.refuse("step", fmt::format("of {} is finer than its register's, which is {:g}: correct "
+                                     "it, or `scale`",
+                                     speed.name, step));
 }
 
 ModbusPoint read_scan_counter(TomlTable& section, const ModbusPoint& heartbeat) {
@@ -136,26 +157,34 @@ class PointReader {
         usual_order_(read_word_order(modbus, WordOrder::high_first)),
         claimed_{{"the heartbeat", heartbeat}, {"the scan counter", scan_counter}} {}
 
-  ModbusPoint read(std::optional<TomlTable>& section, const std::string& name, PointUse use) {
+  ModbusPoint read(std::optional<TomlTable>& section, const std::string& name, PointUse use,
+                   PointRole role = PointRole::standard) {
     if (!section) {
       modbus_.refuse("", fmt::format(R"(needs the address of {0}: add [[{1}]] with name = "{0}")",
                                      name, use == PointUse::output ? "output" : "input"));
     }
     const ModbusPoint point = read_point(*section, use, usual_order_);
-    for (const auto& [owner, other] : claimed_) {
-      if (!point.overlaps(other)) continue;
+    for (const auto& [owner, other, other_role] : claimed_) {
+      const bool may_share = role == PointRole::protective && other_role == PointRole::owners;
+      if (may_share || !point.overlaps(other)) continue;
       section->refuse("address",
                       fmt::format("of {} overlaps {}, at {}{}: give each its own", name, owner,
                                   other.address, other.width() == 2 ? " and the next" : ""));
     }
-    claimed_.emplace_back(name, point);
+    claimed_.push_back({name, point, role});
     return point;
   }
 
  private:
+  struct ClaimedPoint {
+    std::string owner;
+    ModbusPoint point;
+    PointRole role = PointRole::standard;
+  };
+
   TomlTable modbus_;
   WordOrder usual_order_;
-  std::vector<std::pair<std::string, ModbusPoint>> claimed_;
+  std::vector<ClaimedPoint> claimed_;
 };
 
 }  // namespace
@@ -171,19 +200,20 @@ ModbusDevice read_modbus_device(TomlTable& section, SignalDeclarations& declared
 
   for (std::size_t index = 0; index < signals.channels(); ++index) {
     std::optional<TomlTable>& own = declared.channel_sections[index];
-    const PointUse use = index < signals.inputs.size() ? PointUse::input : PointUse::fault;
-    device.channels.push_back(reader.read(own, signals.channel_name(index), use));
-    if (use == PointUse::fault) continue;
-    if (index >= standard_input::count) {
-      const InputSignal& input = signals.inputs[index];
-      if (const auto loss = lost_steps(device.channels.back(), input)) {
-        if (rounded == RoundedInputs::refused || input.unit.empty()) own->refuse("max", *loss);
-        declared.warnings.push_back(fmt::format("{}: `input.max` {}", own->place("max"), *loss));
-      }
-      continue;
+    const InputSignal* input = signals.input_at(index);
+    const ModbusPoint& point = device.channels.emplace_back(
+        reader.read(own, signals.channel_name(index),
+                    input != nullptr ? PointUse::input : PointUse::fault, role_of(index, signals)));
+    if (input == nullptr) continue;
+    if (index == standard_input::rotor_speed || index == signals.second_speed_index()) {
+      check_speed(*own, point, *input, declared.ratings);
+    } else if (index < standard_input::count) {
+      refuse_unless_it_holds(*own, point, *input,
+                             highest_in_service(*input, index, declared.ratings));
+    } else if (const auto loss = lost_steps(point, *input)) {
+      if (rounded == RoundedInputs::refused || input->unit.empty()) own->refuse("max", *loss);
+      declared.warnings.push_back(fmt::format("{}: `input.max` {}", own->place("max"), *loss));
     }
-    refuse_unless_it_holds(*own, device.channels.back(), signals.inputs[index],
-                           highest_in_service(declared, index));
   }
   device.channels.push_back(scan_counter);
   for (const OutputSignal& output : signals.outputs) {

@@ -38,7 +38,7 @@ std::vector<MappedPoint> points_of(const ModbusDevice& device, const SignalSet& 
   }
   for (std::size_t index = 0; index < signals.channels(); ++index) {
     points.push_back({signals.channel_name(index), device.channels[index],
-                      index == standard_input::flow || index >= standard_input::count});
+                      index == standard_input::flow || signals.is_declared(index)});
   }
   return points;
 }
@@ -70,7 +70,9 @@ TurbineMap parse_turbine_map(std::string_view text, const std::filesystem::path&
   TomlTable root = TomlTable::parse(text, file.string());
   const bool is_modbus = root.has("modbus");
   const bool is_library = root.has("library");
-  for (const char* key : {"ratings", "input", "output", "fault"}) root.has(key);
+  for (const char* key : {"ratings", "input", "output", "fault", "second_speed", "overspeed_switch"}) {
+    root.has(key);
+  }
   root.refuse_other_keys();
   if (is_modbus && is_library) root.refuse("library", "cannot be used with [modbus]: keep one");
   if (!is_modbus && !is_library) root.refuse("modbus", "is missing: add [modbus] or [library]");

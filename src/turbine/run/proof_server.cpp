@@ -1,0 +1,108 @@
+#include "turbine/run/proof_server.hpp"
+
+#include <fmt/format.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <charconv>
+
+namespace tidal {
+namespace {
+
+using std::chrono::steady_clock;
+
+std::string cannot_record(const ProofRecord& record) {
+  return fmt::format("Failed: cannot write {}: mend the plant's disk, and test again",
+                     record.file().string());
+}
+
+}  // namespace
+
+ProofServer::ProofServer(std::filesystem::path data_folder,
+                         std::map<TurbineId, TestedTurbine> turbines)
+    : data_folder_(std::move(data_folder)), turbines_(std::move(turbines)) {}
+
+ProofServer::~ProofServer() {
+  if (listener_.is_open()) ::unlink((data_folder_ / proof_socket_name).c_str());
+}
+
+void ProofServer::serve() {
+  // The folder may be missing or full at first, and that must keep no tested turbine from running.
+  if (!listener_.is_open()) listener_ = listen_for_proof_tests(data_folder_);
+  for (int socket = 0;
+       (socket = ::accept4(listener_.number(), nullptr, nullptr, SOCK_CLOEXEC)) >= 0;) {
+    tests_.push_back({os::Descriptor{socket}, steady_clock::now()});
+  }
+  for (auto test = tests_.begin(); test != tests_.end();) {
+    const std::optional<std::string> last_line = attend(*test);
+    if (!last_line) {
+      ++test;
+      continue;
+    }
+    if (const std::optional<TurbineId> id = test->turbine) {
+      turbines_.at(*id).orders.supervised_until = Instant{};
+      os::warn(fmt::format("turbine {} has ended its proof test. {}", *id, *last_line));
+    }
+    send_line(test->socket, *last_line);
+    test = tests_.erase(test);
+  }
+}
+
+std::optional<std::string> ProofServer::attend(SupervisedTest& test) {
+  std::string request;
+  std::optional<std::string> line;
+  while ((line = receive_line(test.socket)) && !line->empty()) request = *line;
+  if (!request.empty()) test.heard_at = steady_clock::now();
+  if (!line || steady_clock::now() - test.heard_at > proof_silence) {
+    return describe(ProofProgress{.failure = ProofFailure::unsupervised}, {});
+  }
+  if (!test.turbine) return request.empty() ? std::nullopt : begin(test, request);
+
+  const TestedTurbine& turbine = turbines_.at(*test.turbine);
+  turbine.orders.supervised_until = test.heard_at + proof_silence;
+  return follow(test, *test.turbine, turbine);
+}
+
+std::optional<std::string> ProofServer::begin(SupervisedTest& test, std::string_view request) {
+  TurbineId id = 0;
+  const auto parsed = std::from_chars(request.data(), request.data() + request.size(), id);
+  const auto found = turbines_.find(id);
+  if (parsed.ec != std::errc{} || found == turbines_.end()) return std::string{not_this_plants};
+  if (std::ranges::count(tests_, std::optional{id}, &SupervisedTest::turbine) != 0) {
+    return "Failed: another command is testing this turbine: end that one first";
+  }
+  const TestedTurbine& turbine = found->second;
+  if (!turbine.reports.newest().may_be_tested) {
+    return describe(ProofProgress{.failure = ProofFailure::withheld}, turbine.signals);
+  }
+  if (!turbine.record.record_beginning()) return cannot_record(turbine.record);
+
+  os::warn(fmt::format("turbine {} begins a proof test", id));
+  test.turbine = id;
+  turbine.orders.is_tested = false;
+  turbine.orders.supervised_until = steady_clock::now() + proof_silence;
+  test.number = ++turbine.orders.tests_asked_for;
+  return std::nullopt;
+}
+
+std::optional<std::string> ProofServer::follow(SupervisedTest& test, TurbineId id,
+                                               const TestedTurbine& turbine) {
+  const DeviceReport& report = turbine.reports.newest();
+  if (report.tests_begun != test.number) return std::nullopt;
+  const std::string line = describe(report.test, turbine.signals);
+  if (report.test.failure != ProofFailure::none) return line;
+  if (report.test.step != ProofStep::passed) {
+    if (std::exchange(test.told, report.test.step) != report.test.step) {
+      send_line(test.socket, line);
+    }
+    return std::nullopt;
+  }
+  if (!turbine.record.record_pass()) return cannot_record(turbine.record);
+  turbine.orders.is_tested = true;
+  return fmt::format(
+      "{}\nSo that the record outlives this machine's disk, copy {} to the site's maps/{}.tested.",
+      line, turbine.record.file().string(), id);
+}
+
+}  // namespace tidal
