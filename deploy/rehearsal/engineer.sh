@@ -115,18 +115,27 @@ tidal audit --limit 3
 step "Make the turbines real, with a mock PLC for each"
 mkdir site/maps
 for turbine in {0..7}; do
-  read -r port < <(ssh -n 192.0.2.5 'sleep 3600 | python3 /srv/rotor_plc.py -1.1 10' 2>/dev/null)
+  read -r port < <(ssh -n 192.0.2.5 "touch /tmp/plc-$turbine; tail -f /tmp/plc-$turbine |
+    python3 /srv/rotor_plc.py -1.1 10 | { head -1; cat >/dev/null; }" 2>/dev/null)
   # Only the standard signals, so that the array need not stop. The machines may stall.
   awk -v RS= -v ORS='\n\n' '!/gearbox_oil|leak/' /usr/share/doc/tidal/examples/driver/modbus.toml |
-    sed "s/port = 502/port = $port\ntimeout_ms = 2000/; /^..input/a stale_after_ms = 2000" >site/maps/$turbine.toml
+    sed "s/port = 502/port = $port\ntimeout_ms = 2000/; /^..input\|^.second\|^.overspeed/a stale_after_ms = 2000" >site/maps/$turbine.toml
 done
 sed -i '/^\[\[plant/a real = true' site/array.toml
 tidal init site
 play deploy.yml -e package=/srv/tidal.deb
 on_plant tidal-turbine check /etc/tidal/maps/0.toml --config /etc/tidal/array.toml
 [[ $(on_plant systemctl is-active tidal-plant@0 tidal-turbine@0 | xargs) == "inactive active" ]]
-until_all_show unproven
-tidal restart --unproven --dir site
+until_all_show untested
+for turbine in {0..7}; do
+  # Each step of the proof test becomes a line for the mock PLC, in place of a person at its sensors.
+  on_plant tidal-turbine test --turbine "$turbine" --yes | sed -un 's/^Unplug rotor.*/set holding 202 1/p
+    s/^Unplug second.*/set holding 202 2/p; s/^Plug.*/set holding 202 0/p
+    s/^Trip.*/set holding 10 0/p; s/^Passed.*/set holding 10 1/p' | ssh 192.0.2.5 "cat >>/tmp/plc-$turbine" &
+done
+wait
+sleep 1
+tidal restart --all --dir site
 until_all_show generating
 
 step "Their service reloads keys, and needs nobody after a warning of a power cut"

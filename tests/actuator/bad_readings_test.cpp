@@ -10,6 +10,7 @@ namespace {
 using namespace standard_input;
 using testing::StartsWith;
 
+constexpr const char* speeds_disagree = "rotor_speed and second_speed disagree";
 constexpr double trip_rad_s = reference_model.trip_speed_rad_s();
 
 PlcTraits with_update(const char* name, std::size_t input, Duration update) {
@@ -143,8 +144,11 @@ TEST(BadReadings, NeverReleaseTheBrakeOfAParkedTurbine) {
   rig.faults = {};
   rig.lock();
   rig.show(rotor_speed, 0.15);
+  rig.show_second(0.15);
   EXPECT_TRUE(stays_parked(rig, 10s));
   EXPECT_TRUE(rig.written);
+  rig.second_fault = {};
+  EXPECT_TRUE(stays_parked(rig, 10s));
 }
 
 TEST(BadReadings, ABrokenSpeedWireStopsATurbineWithASlowDevice) {
@@ -156,7 +160,7 @@ TEST(BadReadings, ABrokenSpeedWireStopsATurbineWithASlowDevice) {
       rig.run_for(40s);
       rig.show(rotor_speed, 0);
       EXPECT_TRUE(rig.stops_within(2s));
-      EXPECT_EQ(rig.reason(), "rotor_speed is jumping");
+      EXPECT_THAT(rig.reason(), testing::AnyOf("rotor_speed is jumping", speeds_disagree));
       rig.lock();
       rig.run_for(15s);
       EXPECT_LT(rig.top_speed_rad_s, trip_rad_s);
@@ -200,7 +204,7 @@ TEST(BadReadings, NoiseOnABrokenWireDoesNotHideIt) {
   DeviceRig rig;
   rig.faults[rotor_speed] = [](double last) { return last == 0 ? 0.002 : 0; };
   EXPECT_TRUE(rig.stops_within(20s));
-  EXPECT_EQ(rig.reason(), "rotor_speed is stuck");
+  EXPECT_EQ(rig.reason(), speeds_disagree);
   rig.run_for(15s);
   EXPECT_LT(rig.top_speed_rad_s, 1);
   EXPECT_LT(rig.top_braked_rad_s, 0.2);
@@ -215,7 +219,8 @@ TEST(BadReadings, ARestartMovesNothingAndNothingIsBookedWhileASensorIsFrozen) {
       rig.freeze(input);
       rig.flow_factor = 0.7;
       rig.run_for(30s);
-      EXPECT_EQ(rig.reason(), fmt::format("{} is stuck", standard_inputs.at(input).name));
+      const std::string is_stuck = fmt::format("{} is stuck", standard_inputs.at(input).name);
+      EXPECT_EQ(rig.reason(), input == rotor_speed ? speeds_disagree : is_stuck);
       if (plant_restarts) rig.restart_plant();
       rig.run_for(5s);
       const std::uint64_t booked_j = rig.control.energy_j();
@@ -251,7 +256,7 @@ TEST(BadReadings, AFrozenSpeedTakesOverNoRotorThoughAnotherSensorStoppedIt) {
   rig.restart_plant();
   rig.restart();
   EXPECT_FALSE(rig.run_until([&] { return rig.written && !rig.written->brake; }, 20s));
-  EXPECT_EQ(rig.reason(), "rotor_speed is stuck");
+  EXPECT_EQ(rig.reason(), speeds_disagree);
 }
 
 TEST(BadReadings, APowerThatFreezesWithTheSpeedIsBadOnceTheTurbineIsParked) {
@@ -292,7 +297,7 @@ TEST(BadReadings, ASpeedThatStaysJustAboveRestAtAStartIsFoundThoughItIsNoisy) {
   rig.run_for(2s);
   rig.faults[rotor_speed] = [](double last) { return last > 0.121 ? 0.12 : 0.122; };
   EXPECT_TRUE(rig.stops_within(30s));
-  EXPECT_EQ(rig.reason(), "rotor_speed is stuck");
+  EXPECT_EQ(rig.reason(), speeds_disagree);
   EXPECT_LT(rig.top_speed_rad_s, trip_rad_s);
 }
 

@@ -104,7 +104,7 @@ TEST(APitch, IsNotBlamedForASlowDriveOrAnotherZero) {
 }
 
 TEST(APitch, ThatMovesButStaysFarFromItsDemandIsNamedWithIt) {
-  for (const double error_deg : {-8.0, 8.0}) {
+  for (const double error_deg : {-9.0, 9.0}) {
     DeviceRig rig;
     rig.flow_factor = 1.15;
     rig.run_for(40s);

@@ -200,20 +200,28 @@ TEST_F(TurbineNodeTest, ObeysADeputyOnlyIfItsConfigGivesAHorizon) {
   }
 }
 
-TEST_F(TurbineNodeTest, TripsOnOverspeedThoughItsSpeedSensorIsStuckAndCommandsKeepComing) {
-  // Behind a PLC a stuck sensor takes a second to find, and these blades turn faster than that.
-  node_config.signals.faults = 1;
+TEST_F(TurbineNodeTest, StopsARunawayThoughCommandsKeepComingAndSoonerIfASpeedIsStuck) {
+  node_config.signals.faults = 1;  // behind a PLC, which is slower to find a stuck sensor
   node_config.ratings.pitch_rate_deg_s = 90;
   node_config.ratings.inertia_kg_m2 /= 4;
-  boot({});
-  run(10);
-  turbine->set_sensor_fault(SensorFault::stuck);
-  for (int cycle = 0; cycle < 2'000 && !samples.back().feedback.latch.is_set(); ++cycle) {
-    ASSERT_EQ(command(sampled()), Verdict::accepted);  // fine pitch and no load
-    tick();
+  for (const SensorFault fault : {SensorFault::none, SensorFault::stuck}) {
+    boot({});
+    run(10);
+    turbine->set_sensor_fault(fault);
+    for (int cycle = 0; cycle < 2'000 && !samples.back().feedback.latch.is_set(); ++cycle) {
+      const Verdict verdict = command(sampled());  // fine pitch and no load
+      ASSERT_TRUE(verdict == Verdict::accepted || fault == SensorFault::stuck);
+      tick();
+    }
+    const Latch latch = samples.back().feedback.latch;
+    if (fault == SensorFault::none) {
+      EXPECT_EQ(latch, (Latch{sampled(), StopCause::overspeed}));
+    } else {
+      EXPECT_EQ(latch.reason, (StopReason{SensorRule::disagrees, standard_input::rotor_speed}));
+      EXPECT_LT(turbine->object().speed_rad_s(), node_config.ratings.speed_rad_s());
+    }
+    EXPECT_EQ(command(sampled()), Verdict::latched);
   }
-  EXPECT_EQ(samples.back().feedback.latch, (Latch{sampled(), StopCause::overspeed}));
-  EXPECT_EQ(command(sampled()), Verdict::latched);
 }
 
 TEST_F(TurbineNodeTest, AStalledPlantSamplesLateAndStopsNothing) {

@@ -85,6 +85,14 @@ TEST_F(Init, ARealPlantGetsItsOwnMapsAndNoSimulator) {
   EXPECT_EQ(parse_config(grown).is_real, std::vector<bool>(3, true));
 }
 
+std::string map_of(const std::string& device) {
+  return "library = {path = 'a.so', settings = '" + device +
+         "'}\n"
+         "input = [{name = 'rotor_speed', update_ms = 20, filter_ms = 0, step = 0}]\n"
+         "second_speed = {update_ms = 20, filter_ms = 0, step = 0}\n"
+         "overspeed_switch = {}\n";
+}
+
 class ARealSite : public ::testing::Test {
  protected:
   ARealSite() {
@@ -94,7 +102,7 @@ class ARealSite : public ::testing::Test {
                              .data = "data",
                              .is_real = true});
     fs::create_directory(site_ / "maps");
-    std::ofstream{site_ / "maps/0.toml"} << "library = {path = 'a.so', settings = 'north'}";
+    std::ofstream{site_ / "maps/0.toml"} << map_of("north");
     std::ofstream{site_ / "maps/1.toml"} << good_map_;
     init_site(site_, std::nullopt);
   }
@@ -102,12 +110,13 @@ class ARealSite : public ::testing::Test {
   const ScratchFolder scratch_;
   const fs::path site_ = scratch_ / "site";
   const fs::path plant_ = machine_folder(site_, "127.3.1.9");
-  const std::string good_map_ = "library = {path = 'a.so', settings = 'south'}\n";
+  const std::string good_map_ = map_of("south");
   const std::vector<std::pair<std::string, std::string>> bad_maps_and_messages_{
-      {good_map_ + "garbage", "maps/1.toml:2: not valid TOML"},
+      {good_map_ + "garbage", "maps/1.toml:5: not valid TOML"},
       {good_map_ + "fault = [{name = 'leak'}]", "the site's config must declare"},
       {good_map_ + "ratings.pitch_rate_deg_s = 5", "other ratings than the site"},
-      {"library = {path = 'a.so', settings = 'north'}", "is the same device as in"}};
+      {"library = {path = 'a.so', settings = 'south'}", "needs two speeds"},
+      {map_of("north"), "is the same device as in"}};
 };
 
 TEST_F(ARealSite, HandsOutNoMapThatWouldKeepItsPlantFromStarting) {

@@ -11,7 +11,7 @@ import subprocess
 from typing import Iterable
 
 from harness.launcher import ROOT
-from real_turbine_test import FAULTS, PATIENT, RealSite, run_steps
+from real_turbine_test import FAULTS, PATIENT, RealSite, pass_proof_tests, run_steps
 
 Values = dict[str, float]
 
@@ -127,7 +127,8 @@ def a_built_in_law_reads_the_inputs_and_drives_the_outputs(site: RealSite) -> No
     for machine in site.addresses:
         shutil.copytree(site.site / "laws", site.home(machine) / "laws")
     site.start()
-    site.wait_for_service(0, restarting="unproven")
+    pass_proof_tests(site, site.devices)
+    site.wait_for_service(0, restarting="untested")
     measure(site, UNDER_THE_LAW)
     echoes = echoes_of(UNDER_THE_LAW)
     site.wait_for_service(0, until=lambda: has(outputs_at_device(site), echoes))

@@ -27,7 +27,7 @@ from harness.launcher import PLANT, ROOT, eventually
 from judge.promise_forgeries import FORGERIES, rows
 from judge.promises import STALE_S, check, locked_spans, unless
 from judge.timeline import Run
-from real_turbine_test import BRAKED_AT_SPEED, Device
+from real_turbine_test import BRAKED_AT_SPEED, Device, pass_proof_tests
 
 LAW = "mine"
 PITCH = 2  # its holding register
@@ -63,12 +63,19 @@ class SiteWith(AsyncSite):
         await super().up()
         if self.has_plcs:
             await asyncio.sleep(2)  # so that blades which turn in unasked have time to show it
+            self._pass_proof_tests()
             await need(self._is_commissioned, "the turbines' first restart")
-            # The judge of P15 does not know that a real turbine's first start is `unproven`.
+            # The judge of P15 does not know that a real turbine's first start is `untested`.
             self.calls[:] = [call for call in self.calls if call["path"] != "/status"]
         if self.library:
             self._roll_out()
         return self
+
+    def _pass_proof_tests(self) -> None:
+        """The blades turn in for the test, and no judge is to hold that against a stop."""
+        before = len(self.pitches)
+        pass_proof_tests(self, self.devices)
+        del self.pitches[before:]
 
     async def _is_commissioned(self) -> bool:
         await self.call(0, "/restart", {"turbines": [*range(self.turbines)]}, request=-now())

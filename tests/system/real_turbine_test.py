@@ -9,12 +9,15 @@ import signal
 import subprocess
 import sys
 import tempfile
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Callable, Sequence
 
 from harness.launcher import (
     PLANT, ROOT, Site, eventually, paused, send_signal, wait_until, wait_until_dead,
 )
+from harness.proof_test import begin_proof_test, follow_proof_test, pass_proof_test
 from harness.stalls import StallDetector
 
 # The cycle is long and the sensors' rules are patient, because a test machine may stall. The ebb is
@@ -23,10 +26,18 @@ CYCLE_US, EBB_M_S, PITCH_RATE_DEG_S, WAIT_S = 50_000, -1.1, 45, 60
 PATIENT = "stale_after_ms = {}\nstuck_after_ms = 0\n"
 STALLS = "watchdog", "no_majority"  # the stops that a stall can cause
 FAULTS, HEARTBEAT, IS_ALONE, BRAKED_AT_SPEED = 7, 103, 200, 201
+SPEED, SWITCH, UNPLUGGED = 1, 10, 202
 
 
 def sections_in(advice: str) -> list[str]:
     return re.findall(r"(?m)^(?:\[\[|\w+ = ).*\n", advice)
+
+
+def registers_for(step: str) -> list[str]:
+    """What to tell a PLC, so that it does as a step of the proof test asks."""
+    unplugged = {"Unplug rotor_speed": 1, "Unplug second_speed": 2}.get(step, 0)
+    is_closed = step != "Trip overspeed_switch"
+    return [f"set holding {UNPLUGGED} {unplugged}", f"set holding {SWITCH} {is_closed:d}"]
 
 
 class Device:
@@ -37,10 +48,16 @@ class Device:
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True,
         )
         self.port = int(self.process.stdout.readline())
+        self.turn = threading.Lock()
 
     def ask(self, line: str) -> str:
-        print(line, file=self.process.stdin, flush=True)
-        return self.process.stdout.readline().strip()
+        with self.turn:
+            print(line, file=self.process.stdin, flush=True)
+            return self.process.stdout.readline().strip()
+
+    def do_for_proof_test(self, step: str) -> None:
+        for line in registers_for(step):
+            self.ask(line)
 
     def register(self, address: int) -> int:
         return int(self.ask(f"get holding {address} 1"))
@@ -51,7 +68,16 @@ class Device:
         text = text.replace("port = 502", f"port = {self.port}\ntimeout_ms = 60000")
         text = text.replace("[[input]]\n", "[[input]]\n" + PATIENT.format(stale_after_ms))
         text = text.replace("[[fault]]\n", "[[fault]]\nstale_after_ms = 60000\n")
+        text = re.sub(r"(?m)^\[(second|over).*\n", r"\g<0>stale_after_ms = 60000\n", text)
         return text + f"\n[ratings]\npitch_rate_deg_s = {PITCH_RATE_DEG_S}\n"
+
+
+def pass_proof_tests(site: Site, devices: Sequence[Device]) -> None:
+    def of_one(turbine: int) -> None:
+        pass_proof_test(site, turbine, devices[turbine].do_for_proof_test)
+
+    with ThreadPoolExecutor(len(devices)) as people:
+        list(people.map(of_one, range(len(devices))))
 
 
 class RealSite(Site):
@@ -131,17 +157,47 @@ def a_map_with_signals_that_the_site_lacks_is_refused_with_the_remedy(site: Real
     assert "maps/0.toml" in log and sections_in(log) == site.declare_signals(), log
 
 
-def nothing_moves_until_a_person_says_so(site: RealSite) -> None:
+def no_restart_moves_an_untested_turbine(site: RealSite) -> None:
     site.start()
     for turbine, device in enumerate(site.devices):
-        site.wait_for_stop(turbine, "unproven", *STALLS)
-        assert device.ask("get holding 100 3") == "9000 0 1"
-    site.ask("restart", "--unproven")
+        site.wait_for_stop(turbine, "untested")
+        first = site.stop_of(turbine)
+        assert "tidal-turbine test" in first["reason"], first
+        site.ask("restart", "--turbine", turbine)
+        site.wait_for("a new stop", lambda: site.stop_of(turbine).get("since", 0) > first["since"])
+        assert site.stop_of(turbine)["cause"] == "untested"
+        assert device.register(IS_ALONE) and device.ask("get holding 100 4") == "9000 0 1 0"
+
+
+def a_proof_test_ends_with_its_command_or_a_lock(site: RealSite) -> None:
+    device = site.devices[0]
+    site.wait_for("its replicas", lambda: site.status(0).get("whole_replicas") == 3)
+    with begin_proof_test(site, 0) as command:
+        site.wait_for("a turning rotor", lambda: device.register(SPEED) > 0)
+        assert "another command" in follow_proof_test(site, 0, print)[1]
+        with paused([command.pid]):
+            site.wait_for("the PLC's own stop", lambda: device.register(IS_ALONE))
+        assert command.wait(WAIT_S) == 1
+    with begin_proof_test(site, 0) as command:
+        site.wait_for("a turning rotor", lambda: not device.register(IS_ALONE))
+        assert site.exit_status_of("lock", "--turbine", 0, "--reason", "divers") == 0
+        assert "is locked" in command.communicate(timeout=WAIT_S)[0] and command.returncode == 1
+    status, output = follow_proof_test(site, 0, print)
+    assert status == 1 and "is locked" in output and device.register(HEARTBEAT) == 0, output
+    assert site.exit_status_of("unlock", "--turbine", 0) == 0
+    assert site.exit_status_of("start", "--turbine", 0) == 0
+
+
+def nothing_moves_after_the_test_until_a_person_says_so(site: RealSite) -> None:
+    pass_proof_tests(site, site.devices)
+    for turbine, device in enumerate(site.devices):
+        site.wait_for("a parked turbine", lambda: device.ask("get holding 100 3") == "9000 0 1")
+        assert site.stop_of(turbine)["cause"] == "untested"
 
 
 def both_generate_on_ordinary_data(site: RealSite) -> None:
     for turbine in 0, 1:
-        site.wait_for_service(turbine, restarting="unproven")
+        site.wait_for_service(turbine, restarting="untested")
 
 
 def leaders_die_while_a_device_is_slow_and_fails(site: RealSite) -> None:
@@ -198,6 +254,27 @@ def a_power_failure_with_a_warning_needs_nobody(site: RealSite) -> None:
     site.wait_for_service(0)
 
 
+def a_copied_record_holds_for_its_map_and_no_other(site: RealSite) -> None:
+    data, maps = site.home(PLANT) / "data/plant-0-real", site.home(PLANT) / "maps"
+    tested = (maps / "1.toml").read_text()
+    site.devices[1].ask("set holding 11 1")
+    for turbine in 0, 1:
+        shutil.move(data / f"tested-{turbine}", maps / f"{turbine}.tested")
+
+    def restart_with(text: str) -> None:
+        site.services[PLANT].terminate()
+        assert site.services.pop(PLANT).wait(WAIT_S) == 0
+        (maps / "1.toml").write_text(text)
+        site.launch(PLANT)
+        site.wait_for_service(0)
+
+    site.wait_for_service(1, restarting="bad_sensor")
+    restart_with(tested.replace("address = 10\n", "address = 11\n"))
+    site.wait_for_stop(1, "untested")
+    restart_with(tested)
+    site.wait_for_service(1, restarting="untested")
+
+
 def a_dead_device_stops_only_its_own_turbine(site: RealSite) -> None:
     site.wait_for_service(1, restarting="bad_sensor")  # its map is no longer patient
     with paused([site.devices[1].process.pid]):
@@ -247,12 +324,15 @@ def the_plcs_stop_by_themselves_when_the_station_dies(site: RealSite) -> None:
 
 STEPS = [
     a_map_with_signals_that_the_site_lacks_is_refused_with_the_remedy,
-    nothing_moves_until_a_person_says_so,
+    no_restart_moves_an_untested_turbine,
+    a_proof_test_ends_with_its_command_or_a_lock,
+    nothing_moves_after_the_test_until_a_person_says_so,
     both_generate_on_ordinary_data,
     leaders_die_while_a_device_is_slow_and_fails,
     new_keys_need_no_restart,
     a_crash_puts_no_waiting_map_in_force,
     a_power_failure_with_a_warning_needs_nobody,
+    a_copied_record_holds_for_its_map_and_no_other,
     a_dead_device_stops_only_its_own_turbine,
     a_leak_shows_though_a_sensor_had_stopped_the_turbine,
     a_leak_is_named_and_its_stop_recorded,

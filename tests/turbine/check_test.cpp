@@ -46,6 +46,8 @@ input   torque                        -40 Nm     steady
 input   power                          -2 kW     steady
 input   gearbox_oil                  41.5 degC   steady
 fault   leak                        clear
+input   second_speed                0.001 rad/s  steady
+fault   overspeed_switch           closed
 input   scan_counter                    3        changing
 output  pitch_demand                   90 deg
 output  torque_demand                   0 Nm
@@ -53,9 +55,10 @@ output  brake                           1
 output  heartbeat                       0
 
 The slowest read took 1.0 ms.
+The loop takes 41 ms, and may take 130.
 )");
   EXPECT_EQ(plc.ask("requests"),
-            "ff0300000009 ff0400140001 ff0300000009 ff0400140001 ff0300640004");
+            "ff030000000b ff0400140001 ff030000000b ff0400140001 ff0300640004");
 }
 
 TEST(Check, SuggestsTheSignOrWordOrderThatFits) {
@@ -65,10 +68,10 @@ TEST(Check, SuggestsTheSignOrWordOrderThatFits) {
       check(replaced(plc.map(), "\"int16\"", "\"uint16\"")).problems,
       ElementsAre("map.toml:10: flow is out of range: 63.436 m/s is not within -9 to 9 m/s; with "
                   "type = \"int16\" it would be -2.1",
-                  AllOf(StartsWith("map.toml:28: torque is out of range"),
-                        HasSubstr("with word_order = \"low_first\" it would be 8300")),
-                  AllOf(HasSubstr("which no sensor measures"),
-                        HasSubstr("with word_order = \"low_first\" it would be -2"))));
+                  AllOf(StartsWith("map.toml:31: torque is out of range"),
+                        HasSubstr("with word_order = \"low_first\" under [modbus] it would be 8300")),
+                  AllOf(HasSubstr("which no device means"),
+                        HasSubstr("with word_order = \"low_first\" under [modbus] it would be -2"))));
 }
 
 TEST(Check, NamesMissingAddressesAFaultAndAnOutputInTheWrongPlace) {
@@ -77,11 +80,38 @@ TEST(Check, NamesMissingAddressesAFaultAndAnOutputInTheWrongPlace) {
   plc.ask("set holding 101 40000");
   plc.ask("remove holding 103");
   EXPECT_THAT(check(replaced(plc.map(), "address = 20", "address = 30021")).problems,
-              ElementsAre(AllOf(StartsWith("map.toml:39: gearbox_oil cannot be read"),
+              ElementsAre(AllOf(StartsWith("map.toml:42: gearbox_oil cannot be read"),
                                 HasSubstr("usually table = \"input\", address = 20")),
-                          "map.toml:50: leak is reported by the turbine",
-                          StartsWith("map.toml:61: torque_demand is out of range"),
+                          "map.toml:53: leak is reported by the turbine",
+                          StartsWith("map.toml:64: torque_demand is out of range"),
                           StartsWith("map.toml:7: heartbeat cannot be read back")));
+}
+
+TEST(Check, FindsAnOutputWhoseWordsAreSwappedOrMayBe) {
+  Plc plc;
+  plc.ask("set holding 104 0 0x42B4 0 0");
+  const std::string pitch = replaced(plc.map(), "100\ntype = \"int16\"\nscale = 0.01",
+                                     "104\ntype = \"float32\"\n#");
+  EXPECT_THAT(check(pitch).problems,
+              ElementsAre(testing::EndsWith(R"("low_first" under [modbus] it would be 90)")));
+  plc.ask("set holding 104 9000 0");
+  EXPECT_THAT(check(replaced(plc.map(), "100\ntype = \"int16\"", "104\ntype = \"int32\"")).problems,
+              ElementsAre(testing::EndsWith(R"("low_first" under [modbus] it would be 90)")));
+
+  const std::string torque = replaced(plc.map(), "101\ntype = \"uint16\"", "106\ntype = 'int32'");
+  EXPECT_THAT(check(torque).problems, IsEmpty());
+  plc.ask("set holding 5 0 0xC000");
+  EXPECT_THAT(check(replaced(torque, "\"float32\"", "'float32'\nword_order = 'low_first'")).problems,
+              ElementsAre(HasSubstr("torque_demand does not show its word order")));
+}
+
+TEST(Check, FindsATrippedSwitchAndSpeedsThatDiffer) {
+  Plc plc;
+  plc.ask("set holding 1 50");
+  plc.ask("set holding 9 2650 0");
+  EXPECT_THAT(check(plc.map()).problems,
+              ElementsAre(StartsWith("map.toml:82: overspeed_switch reads 0, which means tripped"),
+                          StartsWith("map.toml:74: second_speed is 2.65 rad/s, but rotor_speed")));
 }
 
 TEST(Check, SaysOnceThatTheDeviceIsDown) {
@@ -92,20 +122,23 @@ TEST(Check, SaysOnceThatTheDeviceIsDown) {
 
 TEST(Check, FindsADeviceThatIsTooSlowAndACounterThatStandsStill) {
   const Plc plc;
-  EXPECT_THAT(check(plc.map(), 50ms).problems, IsEmpty());
+  EXPECT_THAT(check(plc.map(), 36ms).problems, IsEmpty());
+  EXPECT_THAT(check(plc.map(), 37ms).problems, ElementsAre(HasSubstr("come to over 130")));
+  EXPECT_THAT(check(plc.map(), 70ms).problems, testing::Contains(HasSubstr("come to over 130")));
   EXPECT_THAT(check(plc.map(), 60ms).problems,
               testing::Contains(HasSubstr("flow would be stale: the device is too slow")));
   EXPECT_THAT(check(replaced(plc.map(), "max = 120", "max = 120\nstuck_after_ms = 4000")).problems,
-              ElementsAre("map.toml:39: gearbox_oil is stuck: it did not change within 4000 ms"));
+              ElementsAre("map.toml:42: gearbox_oil is stuck: it did not change within 4000 ms"));
 }
 
 TEST(Check, CountsTheRequestsOfADemand) {
   Plc plc;
   plc.ask("set holding 50 0 0 0");
   const std::string apart = replaced(replaced(plc.map(), "= 103", "= 50"), "= 101", "= 52");
-  EXPECT_THAT(check(apart, 20ms).problems, IsEmpty());
+  EXPECT_THAT(check(apart, 18ms).problems, IsEmpty());
+  EXPECT_THAT(check(apart, 20ms).problems, ElementsAre(HasSubstr("two writes of 40 ms")));
   EXPECT_THAT(check(apart, 40ms).problems, testing::Contains(HasSubstr("flow would be stale")));
-  EXPECT_THAT(check(apart, 80ms).problems, testing::Contains(HasSubstr("would be 200 ms apart")));
+  EXPECT_THAT(check(apart, 80ms).problems, testing::Contains(HasSubstr("two writes of 160 ms")));
 }
 
 TEST(Check, FindsAProgramThatDoesNotRunAndAScanCounterThatIsNotThere) {
@@ -141,6 +174,8 @@ class FilesDriver : public testing::Test {
  protected:
   FilesDriver() {
     for (const char* name : {"flow", "rotor_speed", "pitch", "torque", "leak"}) put(name, "0");
+    put("second_speed", "0");
+    put("overspeed_switch", "1");
     put("power", "-2000");
     put("scan_counter", "7");
   }
@@ -260,11 +295,27 @@ TEST_F(FilesDriver, IsReplacedIfItsProcessIsPaused) {
   EXPECT_THAT(driver->enter_safe_state(), testing::Optional(HasSubstr("was paused")));
 }
 
-TEST_F(FilesDriver, DISABLED_KeepsNoDemandWaitingForAHungReadThoughItIsSlowToOpen) {
-  const auto driver = in_process(parsed(map()));
-  read_that_hangs_for(300ms, *driver);
-  driver->read();
-  EXPECT_THAT(read_that_hangs_for(500ms, *driver), HasSubstr("kept a demand waiting"));
+// No process is replaced here, as none would be if its driver were slow to open.
+TEST_F(FilesDriver, ThatHangsInAReadIsNamedByTheStopRatherThanASensor) {
+  const TurbineMap files = parsed(map());
+  DriverThread thread{make_driver(files), files.declared.signals, files.timing};
+  int scans = 0;
+  ASSERT_TRUE(eventually([&] {
+    put("next_count", std::to_string(++scans));
+    rename(folder / "next_count", folder / "scan_counter");
+    return thread.values().channels[standard_input::power].value.has_value();
+  }));
+  ::mkfifo((folder / "pipe").c_str(), 0600);
+  std::fstream other_end{folder / "pipe"};
+  rename(folder / "pipe", folder / "leak");
+  EXPECT_TRUE(eventually([&] { return thread.values().does_read_hang; }));
+
+  SensorMonitor monitor{files.declared.signals};
+  std::optional<SensorAlarm> alarm;
+  EXPECT_TRUE(eventually([&] { return (alarm = monitor.examine(thread.values(), {}, 1ms).alarm); }));
+  EXPECT_THAT(describe(alarm.value_or(SensorAlarm{}), files.declared.signals),
+              HasSubstr("too slow to control the rotor: a read of the driver hangs"));
+  remove(folder / "leak");
 }
 
 // The server reads nothing until the write is over. Then it must find a reset, and not the rest.
@@ -456,7 +507,7 @@ TEST_F(FilesDriver, IsCheckedWithoutAWrite) {
   remove(folder / "leak");
   EXPECT_THAT(check(map()).problems,
               ElementsAre("map.toml:3: pitch is invalid, or not a number",
-                          "map.toml:7: leak cannot be read: the driver gave no value",
+                          "map.toml:20: leak cannot be read: the driver gave no value",
                           StartsWith("map.toml:3: the scan counter does not change")));
   EXPECT_FALSE(exists(folder / "heartbeat") || exists(folder / "pitch_demand"));
 }
@@ -577,6 +628,9 @@ TEST(TurbineProgram, ExitsByWhatTheCheckFound) {
        {"flow", "rotor_speed", "pitch", "torque", "power", "gearbox_oil", "leak"}) {
     const std::string quoted = fmt::format("\"{}\"", name);
     patient = replaced(patient, quoted, fmt::format("{}\nstale_after_ms = 60000", quoted));
+  }
+  for (const std::string table : {"[second_speed]", "[overspeed_switch]"}) {
+    patient = replaced(patient, table, table + "\nstale_after_ms = 60000");
   }
   EXPECT_THAT(run_check("\xEF\xBB\xBF" + patient),
               AllOf(StartsWith("0 KIND"), HasSubstr("41.5 degC"), HasSubstr("No problem found")));

@@ -75,6 +75,20 @@ inline std::string example_map() {
   return read_text_file(TIDAL_SOURCE_DIR "/examples/driver/modbus.toml");
 }
 
+// What a map for a library must say about its speeds and its switch.
+constexpr const char* protection = R"(
+[second_speed]
+update_ms = 20
+filter_ms = 0
+step = 0.001
+[overspeed_switch]
+[[input]]
+name = "Rotor speed"
+update_ms = 20
+filter_ms = 0
+step = 0.001
+)";
+
 // See plc.py. It starts with the registers of the example's map: a turbine that is parked on the
 // ebb, and draws 2 kW.
 class Plc {
@@ -82,7 +96,7 @@ class Plc {
   explicit Plc(const char* flag = "--up")
       : child_({"python3", "-IS", TIDAL_SOURCE_DIR "/tests/turbine/plc.py", flag}),
         port_(std::stoi(child_.read_until('\n'))) {
-    ask("set holding 0 -2100 1 9000 -1 -40 0xC000 0 0 0");
+    ask("set holding 0 -2100 1 9000 -1 -40 0xC000 0 0 0 1 1");
     ask("count 8");
     ask("set holding 100 9000 0 1 0");
     ask("set input 20 415");

@@ -19,7 +19,7 @@ std::string refusal_of(const std::string& text) {
   }
 }
 
-constexpr const char* library = "[library]\npath = 'x.so'\n";
+const std::string library = std::string{"[library]\npath = 'x.so'"} + protection;
 
 TEST(TurbineMap, HasTheStandardSignalsByDefault) {
   const SignalSet signals = parsed(library).declared.signals;
@@ -29,15 +29,13 @@ TEST(TurbineMap, HasTheStandardSignalsByDefault) {
 }
 
 TEST(TurbineMap, GivesTheSameCountsInAnyUnit) {
-  const SignalSet signals = parsed(std::string{library} + R"(
+  const SignalSet signals = parsed(library + R"(
+    unit = "RPM"
     [ratings]
     power_w = 1_000_000
     [[input]]
     name = " Power"
     unit = "KW "
-    [[input]]
-    name = "Rotor speed"
-    unit = "RPM"
     [[output]]
     name = "pitch-demand"
     unit = "rad")")
@@ -53,7 +51,7 @@ TEST(TurbineMap, GivesTheSameCountsInAnyUnit) {
 }
 
 TEST(TurbineMap, TakesACrossCheckInTheOtherInputsUnit) {
-  const SignalSet signals = parsed(std::string{library} + R"(
+  const SignalSet signals = parsed(library + R"(
     [[input]]
     name = "blade_moment"
     unit = "Nm"
@@ -84,10 +82,13 @@ TEST(TurbineMap, Takes64InputsAnd16OutputsAnd32FaultsButNoMore) {
     EXPECT_THAT(refusal_of(text + section(kind, count)), testing::HasSubstr("is one too many"));
   }
   DeviceValues device;
-  device.channels.back().value = 1;
   const SignalSet signals = parsed(text).declared.signals;
+  device.channels.at(signals.second_speed_index() - 1).value = 1;
   const SignalSample sample = SensorMonitor{signals}.examine(device, {}, 10ms);
   EXPECT_EQ(describe(sample.alarm.value(), signals), "the turbine reports the fault fault31");
+  device.channels.back().value = 0;
+  EXPECT_EQ(describe(SensorMonitor{signals}.examine(device, {}, 10ms).alarm.value(), signals),
+            "overspeed_switch has tripped");
 }
 
 TEST(TurbineMap, MustHaveTheSitesRatingsAndSignals) {
@@ -124,10 +125,12 @@ TEST(TurbineMap, MayShareAPlcButNoOutputOrRotorSensor) {
   const auto names = [](const char* overlap) {
     return ThrowsMessage<InputError>(HasSubstr(overlap));
   };
-  const std::string apart = moved({1, 2, 3, 5, 100, 101, 102, 103});
+  const std::string apart = moved({1, 2, 3, 5, 9, 10, 100, 101, 102, 103});
   EXPECT_NO_THROW(beside_the_example(apart)());
   EXPECT_THAT(beside_the_example(moved({103})), names("pitch_demand at address 100 overlaps"));
   EXPECT_THAT(beside_the_example(moved({100, 101, 102, 103})), names("rotor_speed at address 1"));
+  EXPECT_THAT(beside_the_example(replaced(apart, "= 209", "= 9")), names("second_speed at"));
+  EXPECT_THAT(beside_the_example(replaced(apart, "= 210", "= 10")), names("overspeed_switch at"));
   EXPECT_THAT(beside_the_example(replaced(apart, "= 302", "= 4")), names("overlaps torque"));
   EXPECT_THAT(beside_the_example(replaced(example_map(), "502", "502\nunit_id = 0")),
               names("the heartbeat"));
@@ -146,7 +149,7 @@ TEST(TurbineMap, RefusesASignalThatWouldBeRounded) {
     EXPECT_EQ(word("unit='kWh'\nmax=1e6\nscale=0.001"), "it was accepted");
   }
   EXPECT_THAT(
-      refusal_of(std::string{library} + "[[output]]\nname='w'\nunit='Pa'\nmin=0\nmax=4e9\nsafe=6"),
+      refusal_of(library + "[[output]]\nname='w'\nunit='Pa'\nmin=0\nmax=4e9\nsafe=6"),
       HasSubstr("`output.safe` would be written as 10"));
 }
 
@@ -161,7 +164,7 @@ TEST(TurbineMap, ThatRoundsAMeasurementStillServesAPlantWithAWarning) {
 }
 
 TEST(TurbineMap, MayNotGiveALibraryAnotherTurbinesSettings) {
-  const std::string first = std::string{library} + "settings = 'a'";
+  const std::string first = replaced(library, "'x.so'", "'x.so'\nsettings = 'a'");
   std::vector maps{parsed(first), parsed(replaced(first, "'a'", "'b'"))};
   require_separate_devices(maps);
   for (const char* same : {"'a'", "'a/'", "'./a'"}) {
@@ -172,6 +175,63 @@ TEST(TurbineMap, MayNotGiveALibraryAnotherTurbinesSettings) {
   }
 }
 
+std::string example_without_protection() {
+  const std::string text = example_map();
+  return text.substr(0, text.find("[second_speed]"));
+}
+
+TEST(TurbineMap, ForOneSpeedIsRefusedWithAllThatThereIsToAdd) {
+  EXPECT_THAT(refusal_of(example_without_protection()),
+              testing::MatchesRegex("map.toml: a real turbine needs two speeds .*: add "
+                                    ".second_speed., .*`address`.*`step`.*; and .overspeed_switch.*"));
+  EXPECT_THAT(refusal_of("[library]\npath = 'x.so'"),
+              HasSubstr(R"([[input]] with name = "rotor_speed", `update_ms`)"));
+  const std::string text = example_map();
+  EXPECT_THAT(refusal_of(text.substr(0, text.find("[overspeed_switch]"))),
+              HasSubstr("add [overspeed_switch]"));
+}
+
+TEST(TurbineMap, StatesEachFigureOfTheContractAndIsRefusedOneStepBeyondIt) {
+  const auto with = [](std::string_view first, std::string_view second, int poll_ms = 10) {
+    return refusal_of(fmt::format(
+        "[library]\npath = 'x.so'\npoll_ms = {}\n[overspeed_switch]\n[second_speed]\n{}\n"
+        "[[input]]\nname = 'rotor_speed'\n{}",
+        poll_ms, second, first));
+  };
+  const auto keys = [](int update_ms, int filter_ms, double step) {
+    return fmt::format("update_ms = {}\nfilter_ms = {}\nstep = {}\n", update_ms, filter_ms, step);
+  };
+  const std::string quick = keys(10, 0, 0);
+  EXPECT_EQ(with(keys(60, 50, 0.01204), keys(60, 40, 0.02408)), "it was accepted");
+  EXPECT_EQ(with(keys(10, 0, 0.1) + "unit = 'rpm'", keys(10, 0, 0.2) + "unit = 'rpm'", 60),
+            "it was accepted");
+  EXPECT_THAT(with(keys(60, 51, 0), quick), HasSubstr("come to 131 ms"));
+  EXPECT_THAT(with(quick, quick, 61), HasSubstr("come to 132 ms"));
+  EXPECT_THAT(with(keys(300, 0, 0), quick), HasSubstr("measure the speed more often"));
+  EXPECT_THAT(with(keys(10, 0, 0.0121), quick), HasSubstr("of rotor_speed must be at most 1%"));
+  EXPECT_THAT(with(keys(10, 0, 1) + "unit = 'rpm'", quick), HasSubstr("or 0.115 rpm"));
+  EXPECT_THAT(with(quick, keys(60, 41, 0)), HasSubstr("come to 101 ms, and the most is 100"));
+  EXPECT_THAT(with(quick, keys(10, 0, 0.0241)), HasSubstr("of second_speed must be at most 2%"));
+  for (const char* key : {"update_ms", "filter_ms", "step"}) {
+    const std::string lacking = replaced(quick, key, "#");
+    EXPECT_THAT(with(lacking, quick), HasSubstr(fmt::format("`input.{}` is missing", key)));
+    EXPECT_THAT(with(quick, lacking), HasSubstr(fmt::format("`second_speed.{}` is missing", key)));
+  }
+}
+
+// Stored stops name a signal by its place among the declared ones.
+TEST(TurbineMap, KeepsASitesOwnSignalsOfTheSameNamesAndAddresses) {
+  const std::string own =
+      "[[input]]\nname='second_speed'\nunit='rad/s'\nmin=-1\nmax=4\naddress=9\ntype='int16'\n"
+      "scale=0.001\n[[fault]]\nname='overspeed'\naddress=10\ninverted=true\n";
+  const SignalCatalog catalog = catalog_of(parsed(example_map() + own).declared.signals);
+  EXPECT_EQ(catalog.inputs.size(), 2);
+  EXPECT_EQ(describe({SensorRule::reported, 7}, catalog), "the turbine reports the fault leak");
+  EXPECT_EQ(describe({SensorRule::reported, 8}, catalog),
+            "the turbine reports the fault overspeed");
+  EXPECT_EQ(describe({SensorRule::stale, second_speed_channel}, {}), "second_speed is stale");
+}
+
 TEST(TurbineMap, RefusesEachMistakeWithItsLine) {
   // What to replace in the example, with what, and how the message begins.
   const std::vector<std::array<const char*, 3>> mistakes{
@@ -180,10 +240,10 @@ TEST(TurbineMap, RefusesEachMistakeWithItsLine) {
       {"127.0.0.1", "127.0.0.010", "4: `modbus.host` must be an IP address"},
       {"port = 502", "unit_id = 250", "5: `modbus.unit_id` is reserved"},
       {"heartbeat_address = 103", "", "3: `modbus.heartbeat_address` is missing"},
-      {"= 103", "= 102", "68: `output.address` of brake overlaps the heartbeat"},
+      {"= 103", "= 102", "71: `output.address` of brake overlaps the heartbeat"},
       {"scan_counter_address", "#", "3: `modbus.scan_counter_address` is missing: give a register"},
       {"address = 8", "address = 103", "8: `modbus.scan_counter_address` is the heartbeat's"},
-      {"address = 8", "address = 100", "57: `output.address` of pitch_demand overlaps the scan"},
+      {"address = 8", "address = 100", "60: `output.address` of pitch_demand overlaps the scan"},
       {"address = 8", "address = 0", "12: `input.address` of flow overlaps the scan counter"},
       {"scale = 0.001", "scale = 0,001", "14: not valid TOML"},
       {"scale = 0.001", "scale = 0", "14: `input.scale` must not be 0"},
@@ -191,24 +251,29 @@ TEST(TurbineMap, RefusesEachMistakeWithItsLine) {
       {"type = \"int16\"", "", "10: `input.type` is missing"},
       {"\"rotor_speed\"", "\"Flow\"", "17: `input.name` is flow, as is another"},
       {"rotor_speed", "rotorspeed", "17: `input.name` is rotorspeed, which is not a standard"},
-      {"\"leak\"", "\"brake\"", "51: `fault.name` is brake, as is another"},
+      {"\"leak\"", "\"brake\"", "54: `fault.name` is brake, as is another"},
       {"\"torque\"", "\"t\"\nunit = ''\nmin = 0\nmax = 1",
        "3: `modbus` needs the address of torque"},
-      {"address = 5", "address = 4", "36: `input.address` of power overlaps torque, at 3 and the"},
-      {"address = 5", "address = 65535", "36: `input.address` must be a whole number"},
-      {"\"kW\"", "\"kVA\"", "35: `input.unit` of power must be one of"},
-      {"\"int32\"", "\"int16\"\nscale = 0.1", "31: `input.type` holds only -3276.8 to 3276.7"},
-      {"max = 120", "max = -5", "43: `input.max` must be above"},
-      {"update_ms = 1000", "stuck_after_ms = 20", "44: `input.stuck_after_ms` must be 0, or"},
-      {"update_ms = 1000", "moves_with = 'oil'", "44: `input.moves_with` must be the name of"},
-      {"bit = 3", "type = 'float32'", "53: `fault.type` must be \"bool\""},
-      {"\"uint16\"", "\"uint16\"\nscale = -1", "64: `output.type` holds only -65535 to 0"},
-      {"address = 100", "address = 100\nmax = 30", "58: `output.max` must be at least 90"},
+      {"address = 5", "address = 4", "39: `input.address` of power overlaps torque, at 3 and the"},
+      {"address = 5", "address = 65535", "39: `input.address` must be a whole number"},
+      {"\"kW\"", "\"kVA\"", "38: `input.unit` of power must be one of"},
+      {"\"int32\"", "\"int16\"\nscale = 0.1", "34: `input.type` holds only -3276.8 to 3276.7"},
+      {"max = 120", "max = -5", "46: `input.max` must be above"},
+      {"update_ms = 1000", "stuck_after_ms = 20", "47: `input.stuck_after_ms` must be 0, or"},
+      {"update_ms = 1000", "moves_with = 'oil'", "47: `input.moves_with` must be the name of"},
+      {"bit = 3", "type = 'float32'", "56: `fault.type` must be \"bool\""},
+      {"\"uint16\"", "\"uint16\"\nscale = -1", "67: `output.type` holds only -65535 to 0"},
+      {"address = 100", "address = 100\nmax = 30", "61: `output.max` must be at least 90"},
       {"100\ntype = \"int16\"\nscale = 0.01", "100\ntype = \"int16\"",
-       "58: `output.type` moves pitch_demand in steps of 1 deg"},
-      {"\"bool\"", "\"bool\"\nbit = 1", "70: `output.bit` cannot be written alone"},
-      {"\"bool\"", "\"bool\"\ntable = 'discrete'", "70: `output.table` can only be read"},
-      {"\"bool\"", "\"bool\"\nsafe = 2", "70: `output.safe` must be a number from 0 to 1"},
+       "61: `output.type` moves pitch_demand in steps of 1 deg"},
+      {"\"bool\"", "\"bool\"\nbit = 1", "73: `output.bit` cannot be written alone"},
+      {"\"bool\"", "\"bool\"\ntable = 'discrete'", "73: `output.table` can only be read"},
+      {"\"bool\"", "\"bool\"\nsafe = 2", "73: `output.safe` must be a number from 0 to 1"},
+      {"address = 9", "address = 1", "75: `second_speed.address` of second_speed overlaps rotor_"},
+      {"address = 10\n", "address = 9\n", "83: `overspeed_switch.address` of overspeed_switch"},
+      {"address = 10\n", "address = 10\ninverted = true", "84: `overspeed_switch.inverted` must go"},
+      {"step = 0.001", "step = 0.0005", "23: `input.step` of rotor_speed is finer than its"},
+      {"[second_speed]", "[[second_speed]]", "74: `second_speed` must be"},
   };
   for (const auto& [old, with, message] : mistakes) {
     EXPECT_THAT(refusal_of(replaced(example_map(), old, with)),

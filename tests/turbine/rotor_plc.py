@@ -4,7 +4,8 @@ of examples/driver/modbus.toml.
 Its data is an ordinary PLC's: updated every 20 ms, with the speed in steps of 1 mrad/s, a signed
 flow, and 2 kW of house load. It stops the rotor by itself when the heartbeat is 0 or stands still.
 Holding register 200 says whether it is doing so, and 201 counts the scans in which it was told to
-brake at speed.
+brake at speed. A test may set 202 to unplug the first speed (1) or the second (2), and 10 to 0 to
+trip the overspeed switch.
 """
 
 import math
@@ -58,13 +59,15 @@ def scan_for_ever(plc: Plc, rotor: Rotor, mean_flow_m_s: float) -> None:
         with plc.lock:
             unchanged = unchanged + 1 if holding[103] == heartbeat else 0
             heartbeat = holding[103]
-            is_alone = heartbeat == 0 or unchanged > WATCHDOG_SCANS
+            is_alone = heartbeat == 0 or unchanged > WATCHDOG_SCANS or not holding[10]
             told = holding[100] / 100, holding[101], holding[102]
             holding[8] = scans & 0xFFFF
             holding[200] = int(is_alone)
             holding[201] += not is_alone and holding[102] and rotor.speed_rad_s > 0.5
             rotor.advance(flow_m_s, *(rotor.stop_demand() if is_alone else told))
             holding.update(enumerate(rotor.registers(flow_m_s)))
+            holding[9] = 0 if holding[202] == 2 else holding[1]
+            holding[1] = 0 if holding[202] == 1 else holding[1]
             plc.requests.clear()
 
 
@@ -73,6 +76,7 @@ def main() -> None:
     plc, rotor = Plc(), Rotor(pitch_rate_deg_s)
     plc.tables["input"][20] = 415
     plc.tables["holding"].update({7: 0, 8: 0, 100: 9000, 101: 0, 102: 1, 103: 0, 200: 1, 201: 0})
+    plc.tables["holding"].update({9: 0, 10: 1, 202: 0})
     plc.tables["holding"].update(enumerate(rotor.registers(flow_m_s)))
     threading.Thread(target=scan_for_ever, args=[plc, rotor, flow_m_s], daemon=True).start()
     talk(plc)

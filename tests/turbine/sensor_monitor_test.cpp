@@ -20,6 +20,8 @@ class Monitor : public testing::Test {
  protected:
   static constexpr std::size_t oil = 5;
   static constexpr std::size_t leak = 6;
+  static constexpr std::size_t second_speed = 7;
+  static constexpr std::size_t overspeed_switch = 8;
 
   static SignalSet declared() {
     SignalSet all = standard_signals(reference_model);
@@ -30,11 +32,16 @@ class Monitor : public testing::Test {
 
   Monitor() {
     std::size_t channel = 0;
-    for (const double value : {2.5, 1.204, 9.0, 8300.0, 500e3, 40.0, 0.0}) set(channel++, value);
+    for (const double value : {2.5, 1.204, 9.0, 8300.0, 500e3, 40.0, 0.0, 1.204, 1.0}) {
+      set(channel++, value);
+    }
     run(1s);
   }
 
   void set(std::size_t channel, double value) { device.channels.at(channel) = {value, 5ms}; }
+  void set_speeds(double value) {
+    for (const std::size_t speed : {std::size_t{rotor_speed}, second_speed}) set(speed, value);
+  }
 
   // Returns the first alarm, and stops there.
   std::string run(
@@ -60,6 +67,7 @@ class Monitor : public testing::Test {
     demands[pitch_demand] = static_cast<std::int32_t>(pitch_deg * 1e3);
     if (ran % 20ms != 0ms) return;
     if (!speed_is_frozen) set(rotor_speed, std::round(speed_rad_s * 1e3) / 1e3);
+    set(second_speed, std::round(speed_rad_s * 1e3) / 1e3);
     set(flow, -std::round(flow_m_s * 100) / 100);
     set(pitch, std::round(pitch_deg * 10) / 10);
     set(power, std::round(415.3 * speed_rad_s) * 1e3);
@@ -92,7 +100,7 @@ TEST_F(Monitor, PassesAQuantizedSlowTurbineOnTheEbb) {
 TEST_F(Monitor, PassesAParkedTurbineThatDrawsItsHouseLoad) {
   monitor = SensorMonitor{signals};
   demands = {90'000, 0, 1};
-  set(rotor_speed, 0.001);
+  set_speeds(0.001);
   set(torque, 0);
   set(power, -2'000);
   const auto tide_and_feathering = [&](double time_s) {
@@ -114,14 +122,39 @@ TEST_F(Monitor, PassesAPowerRampAtExactlyOneSpeed) {
   EXPECT_EQ(run(3s, ramp), "");
 }
 
-TEST_F(Monitor, FindsAFrozenSpeedByThePitchThatDrifts) {
-  EXPECT_EQ(run(5s, [&](double time_s) { set(pitch, 9 - time_s); }),
-            "rotor_speed is stuck at 1.204 rad/s");
+TEST_F(Monitor, FindsEitherSpeedFrozenOnceTheOtherHasLeftIt) {
+  for (const std::size_t sound : {std::size_t{rotor_speed}, second_speed}) {
+    monitor = SensorMonitor{signals};
+    set_speeds(1.204);
+    EXPECT_THAT(run(5s, [&](double time_s) { set(sound, 1.204 + time_s / 50); }),
+                StartsWith("rotor_speed and second_speed disagree: 1.2"));
+    EXPECT_EQ(ran, 2'500ms);
+    EXPECT_EQ(sample.inputs[rotor_speed].quality, invalid);
+  }
 }
 
-TEST_F(Monitor, FindsAFrozenSpeedByThePower) {
-  EXPECT_EQ(run(5s, [&](double time_s) { set(power, 500e3 + 10e3 * time_s); }),
-            "rotor_speed is stuck at 1.204 rad/s");
+TEST_F(Monitor, GivesTheLawTheHigherSpeedMeanwhileButNoTrip) {
+  const auto speed_beside = [&](double second_rad_s) {
+    set(second_speed, second_rad_s);
+    return Instruments{signals}.read(device).rotor_speed_urad_s / 1e6;
+  };
+  EXPECT_EQ(speed_beside(1.24), 1.204);
+  EXPECT_EQ(speed_beside(1.3), 1.3);
+  EXPECT_EQ(speed_beside(0.5), 1.204);
+  EXPECT_NEAR(speed_beside(3), reference_model.overspeed_rad_s() - 0.001, 1e-6);
+}
+
+TEST_F(Monitor, NamesASecondSpeedOrASwitchThatCannotBeRead) {
+  device.channels[overspeed_switch].age = 1s;
+  EXPECT_THAT(run(1s), StartsWith("overspeed_switch is stale"));
+  set(second_speed, 30);
+  for (int cycle = 0; cycle < 10; ++cycle) run(10ms);
+  EXPECT_THAT(run(1s), StartsWith("second_speed is out of range: 30 rad/s"));
+}
+
+TEST_F(Monitor, ShowsNoNumberForAValueBeyondItsCounts) {
+  set(flow, 1e7);
+  EXPECT_EQ(run(1s), "flow is out of range: it is far outside -9 to 9 m/s");
 }
 
 TEST_F(Monitor, FindsAFrozenSpeedBeforeTheRotorOverspeeds) {
@@ -130,22 +163,18 @@ TEST_F(Monitor, FindsAFrozenSpeedBeforeTheRotorOverspeeds) {
                     turn_rotor(time_s, 0.2, time_s > 20);
                     ASSERT_LT(speed_rad_s, reference_model.overspeed_rad_s());
                   }),
-              StartsWith("rotor_speed is stuck at 1."));
-  EXPECT_GT(ran, 21s);
-  EXPECT_EQ(sample.inputs[rotor_speed].quality, stuck);
+              StartsWith("rotor_speed and second_speed disagree"));
+  EXPECT_GT(ran, 20s);
+  EXPECT_EQ(sample.inputs[rotor_speed].quality, invalid);
 }
 
-TEST_F(Monitor, FindsASpeedThatStaysZeroThroughAStart) {
+TEST_F(Monitor, FindsTwoSpeedsThatStayZeroThroughAStart) {
   monitor = SensorMonitor{signals};
-  set(rotor_speed, 0);
+  set_speeds(0);
+  set(power, 0);
   EXPECT_EQ(run(9s, [&](double time_s) { set(pitch, 90 - 10 * time_s); }),
             "rotor_speed is stuck at 0 rad/s");
   EXPECT_LT(ran, 6s);
-}
-
-TEST_F(Monitor, FindsAFrozenSpeedWithNoLoadByTheFlow) {
-  EXPECT_EQ(run(9s, [&](double time_s) { set(flow, 2.5 + time_s / 10); }),
-            "rotor_speed is stuck at 1.204 rad/s");
 }
 
 TEST_F(Monitor, FindsAPitchThatIgnoresItsDemandUntilItMoves) {
@@ -194,6 +223,7 @@ TEST_F(Monitor, RecallsAStuckSignalOfTheOwnersUntilItMoves) {
   demands = {90'000, 0, 1};
   std::size_t channel = rotor_speed;
   for (const double value : {0, 90, 0, 0}) set(channel++, value);
+  set_speeds(0);
   for (int cycle = 0; cycle < 1'500; ++cycle) run(10ms);
   EXPECT_EQ(run(10ms), "oil is stuck at 40 degC");
   set(oil, 39);
@@ -208,6 +238,7 @@ TEST_F(Monitor, RecallsAStuckSignalThatTheLatchDoesNotName) {
   demands = {90'000, 0, 1};
   std::size_t channel = rotor_speed;
   for (const double value : {0, 90, 0, 0}) set(channel++, value);
+  set_speeds(0);
   for (int cycle = 0; cycle < 1'500; ++cycle) run(10ms);
   const StuckValues stuck = monitor.stuck_values();
 
@@ -272,7 +303,7 @@ TEST_F(Monitor, MarksASpikeButStopsOnlyForMany) {
 TEST_F(Monitor, StopsForASpeedThatJumpsAndStaysThere) {
   set(rotor_speed, 0.7);
   EXPECT_THAT(run(100ms), StartsWith("rotor_speed is jumping: it went to 0.7 rad/s"));
-  set(rotor_speed, 0.1);
+  set_speeds(0.1);
   set(power, 41.5e3);
   for (int cycle = 0; cycle < 31; ++cycle) run(10ms);
   EXPECT_EQ(run(1s), "");

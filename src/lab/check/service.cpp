@@ -122,9 +122,7 @@ bool rotor_was_too_fast(const UnitRun& run, Cycle cycle) {
 
 // The turbine judges its own sensors, so only an injected fault bears it out. An alarm outlasts its
 // cause by three times the time that it took to rise, and a restart meanwhile begins another stop.
-// Only readings clear it, so the time for which the plant was paused does not count. Nor does
-// that which a stopped rotor needs to slow down, since the verdict that its speed reads too low
-// lasts until the brake.
+// Only readings clear it, so the time for which the plant was paused does not count.
 bool had_sensor_fault(const UnitRun& run, const Latch& latch) {
   if (latch.reason.rule == SensorRule::none) return false;
   if (!run.info.is_experiment()) return true;
@@ -133,17 +131,10 @@ bool had_sensor_fault(const UnitRun& run, const Latch& latch) {
     if (fault.kind == FaultKind::pause && fault.index == turbine_node_index)
       paused += cycles_of(fault, run.timeline);
   }
-  const bool may_be_too_low =
-      latch.reason.channel == standard_input::rotor_speed &&
-      (latch.reason.rule == SensorRule::stuck || latch.reason.rule == SensorRule::jumping);
-  const auto awaits_the_brake = [&](const SampleRecord& sample) {
-    return may_be_too_low && sample.stop_cause == StopCause::bad_sensor &&
-           sample.sensors.rotor_speed_urad_s >= Ratings::braking_speed_rad_s * 1e6;
-  };
   Cycle from = latch.since;
   for (std::int64_t left = run.cycles_in(3s); left > 0; from = from - 1) {
     const SampleRecord* sample = run.timeline.sample_of(from - 1);
-    if (sample == nullptr ? !holds(paused, from - 1) : !awaits_the_brake(*sample)) --left;
+    if (sample != nullptr || !holds(paused, from - 1)) --left;
   }
   const CycleSet lately{through(from, latch.since)};
   return std::ranges::any_of(run.faults, [&](const Recorded<Fault>& fault) {

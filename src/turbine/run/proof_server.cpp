@@ -1,8 +1,6 @@
 #include "turbine/run/proof_server.hpp"
 
 #include <fmt/format.h>
-#include <sys/socket.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
@@ -23,16 +21,11 @@ ProofServer::ProofServer(std::filesystem::path data_folder,
                          std::map<TurbineId, TestedTurbine> turbines)
     : data_folder_(std::move(data_folder)), turbines_(std::move(turbines)) {}
 
-ProofServer::~ProofServer() {
-  if (listener_.is_open()) ::unlink((data_folder_ / proof_socket_name).c_str());
-}
-
 void ProofServer::serve() {
-  // The folder may be missing or full at first, and that must keep no tested turbine from running.
+  // The last process may hold the name for a moment yet, and that must keep no turbine waiting.
   if (!listener_.is_open()) listener_ = listen_for_proof_tests(data_folder_);
-  for (int socket = 0;
-       (socket = ::accept4(listener_.number(), nullptr, nullptr, SOCK_CLOEXEC)) >= 0;) {
-    tests_.push_back({os::Descriptor{socket}, steady_clock::now()});
+  for (os::Descriptor socket; (socket = accept_proof_test(listener_, data_folder_)).is_open();) {
+    tests_.push_back({std::move(socket), steady_clock::now()});
   }
   for (auto test = tests_.begin(); test != tests_.end();) {
     const std::optional<std::string> last_line = attend(*test);

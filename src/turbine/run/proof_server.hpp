@@ -22,9 +22,6 @@ struct TestedTurbine {
 class ProofServer {
  public:
   ProofServer(std::filesystem::path data_folder, std::map<TurbineId, TestedTurbine> turbines);
-  ProofServer(const ProofServer&) = delete;
-  ProofServer& operator=(const ProofServer&) = delete;
-  ~ProofServer();
 
   // Call this several times a second, on the thread that reads the reports. It may wait for a disk.
   void serve();

@@ -1,25 +1,26 @@
 #include "turbine/run/proof_socket.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
-#include <unistd.h>
 
 #include <array>
 #include <cerrno>
 
+#include "core/base/hash.hpp"
+
 namespace tidal {
 namespace {
 
-// An address holds only 107 bytes, so it names the folder by a descriptor.
+// The name is in Linux's abstract namespace, as its first byte of zero says.
 os::Descriptor attached(const std::filesystem::path& folder, decltype(&::connect) attach) {
-  const os::Descriptor place{::open(folder.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)};
-  if (!place.is_open()) return {};
+  std::error_code absent;
+  const std::string path = weakly_canonical(folder, absent);
   sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format("/proc/self/fd/{}/{}", place.number(), proof_socket_name)
-      .copy(std::data(address.sun_path), sizeof address.sun_path - 1);
+  fmt::format("tidal-proof-test-{:x}",
+              static_cast<std::uint64_t>(hash_bytes(as_bytes(std::span{path}))))
+      .copy(&address.sun_path[1], sizeof address.sun_path - 1);
   os::Descriptor socket{::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)};
   if (attach(socket.number(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0) {
     return {};
@@ -27,19 +28,31 @@ os::Descriptor attached(const std::filesystem::path& folder, decltype(&::connect
   return socket;
 }
 
+os::Descriptor if_trusted(os::Descriptor socket, const std::filesystem::path& folder) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  struct stat status {};
+  const bool is_trusted =
+      ::getsockopt(socket.number(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
+      (peer.uid == 0 || (::stat(folder.c_str(), &status) == 0 && peer.uid == status.st_uid));
+  return is_trusted ? std::move(socket) : os::Descriptor{};
+}
+
 }  // namespace
 
 os::Descriptor listen_for_proof_tests(const std::filesystem::path& data_folder) {
-  const std::filesystem::path file = data_folder / proof_socket_name;
-  ::unlink(file.c_str());  // left by a crash
   os::Descriptor socket = attached(data_folder, ::bind);
-  const bool listens = socket.is_open() && ::chmod(file.c_str(), 0600) == 0 &&
-                       ::listen(socket.number(), SOMAXCONN) == 0;
-  return listens ? std::move(socket) : os::Descriptor{};
+  return ::listen(socket.number(), SOMAXCONN) == 0 ? std::move(socket) : os::Descriptor{};
+}
+
+os::Descriptor accept_proof_test(const os::Descriptor& listener,
+                                 const std::filesystem::path& data_folder) {
+  return if_trusted(os::Descriptor{::accept4(listener.number(), nullptr, nullptr, SOCK_CLOEXEC)},
+                    data_folder);
 }
 
 os::Descriptor connect_for_proof_test(const std::filesystem::path& data_folder) {
-  return attached(data_folder, ::connect);
+  return if_trusted(attached(data_folder, ::connect), data_folder);
 }
 
 void send_line(const os::Descriptor& socket, std::string_view line) {

@@ -12,6 +12,8 @@ from pathlib import Path
 from _array import PASSWORD, TIDAL, need, wait_until
 from harness import client
 from harness.launcher import MODBUS_PORT, Site
+from harness.proof_test import pass_proof_test
+from real_turbine_test import registers_for
 
 
 class RealSite(Site):
@@ -62,6 +64,7 @@ def generating_turbine():
             text = text.replace(
                 "[[input]]\n", "[[input]]\nstale_after_ms = 500\nstuck_after_ms = 0\n"
             )
+            text = re.sub(r"(?m)^\[(second|over).*\n", r"\g<0>stale_after_ms = 500\n", text)
             (site.site / "maps").mkdir()
             (site.site / "maps/0.toml").write_text(
                 re.sub(r"(?m)^host = .*", 'host = "127.0.0.1"', text)
@@ -73,6 +76,13 @@ def generating_turbine():
                 file.writelines(re.findall(r"(?m)^(?:\[\[|\w+ = ).*\n", advice))
             site.edit_config()
             site.start()
+
+            def act(step):
+                for line in registers_for(step):
+                    print(line, file=plc.stdin, flush=True)
+                    plc.stdout.readline()
+
+            pass_proof_test(site, 0, act)
 
             def generates():
                 status = site.get("/turbines/0")

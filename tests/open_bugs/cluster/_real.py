@@ -7,7 +7,9 @@ import shutil
 import subprocess
 
 from _site import PLANT, need, say
-from real_turbine_test import CYCLE_US, FAULTS, PITCH_RATE_DEG_S, Device, sections_in
+from real_turbine_test import (
+    CYCLE_US, FAULTS, PITCH_RATE_DEG_S, Device, pass_proof_tests, sections_in,
+)
 
 
 def make_real(site, device):
@@ -36,6 +38,7 @@ async def real_turbine(trial):
             site.deploy(machine)
         await site.up()
         await trial.row(0, lambda it: "stop" in it, "the first stop")
+        await asyncio.to_thread(pass_proof_tests, site, [device])
         await asyncio.sleep(1)
         await trial.command("restart", "--turbine", 0)
         await trial.row(0, is_running, "a start")

@@ -1,0 +1,83 @@
+#include "turbine/run/proof_record.hpp"
+
+#include <fstream>
+
+#include "os/scratch_folder.hpp"
+#include "turbine/fixtures.hpp"
+
+namespace tidal {
+namespace {
+
+class AProofRecord : public testing::Test {
+ protected:
+  AProofRecord() { create_directory(config / "maps"); }
+
+  [[nodiscard]] ProofRecord of(const std::string& map, TurbineId turbine = 4) const {
+    return {data.path(), config.path(), turbine, parsed(map)};
+  }
+
+  ScratchFolder data;
+  ScratchFolder config;
+};
+
+TEST_F(AProofRecord, HoldsOnlyForItsOwnTurbineDeviceAndRegisters) {
+  EXPECT_FALSE(of(example_map()).is_passed());
+  ASSERT_TRUE(of(example_map()).record_pass());
+  EXPECT_TRUE(of(example_map()).is_passed());
+  EXPECT_FALSE(of(example_map(), 5).is_passed());
+  const std::vector<std::pair<const char*, const char*>> remappings{
+      {"127.0.0.1", "127.0.0.2"},
+      {"port = 502", "port = 502\nunit_id = 3"},
+      {"address = 1\n", "address = 11\n"},
+      {"address = 9", "address = 9\ntable = 'input'"},
+      {"address = 9", "address = 9\noffset = 0.1"},
+      {"address = 10\n", "address = 10\nbit = 2\n"},
+      {"address = 100", "address = 110"},
+      {"\"kW\"", "\"W\""}};
+  for (const auto& [old, with] : remappings) {
+    EXPECT_FALSE(of(replaced(example_map(), old, with)).is_passed()) << with;
+  }
+}
+
+// The hash is pinned, because another would make every turbine in service untested.
+TEST_F(AProofRecord, OutlastsCommentsRatingsLimitsAndReleases) {
+  std::ofstream{data / "tested-4"} << "passed HASH\n";
+  EXPECT_TRUE(of(example_map()).is_passed());
+  EXPECT_TRUE(of("# new\n" + replaced(example_map(), "max = 120", "max = 90\nstale_after_ms = 9000") +
+                 "[ratings]\npower_w = 450000\n")
+                  .is_passed());
+}
+
+TEST_F(AProofRecord, OfALibraryHoldsOnlyForItsCodeAndSettings) {
+  const auto map = [&](const std::string& settings) {
+    return "[library]\npath = '" + (config / "x.so").string() + "'\nsettings = '" + settings + "'" +
+           protection;
+  };
+  std::ofstream{config / "x.so"} << "old";
+  ASSERT_TRUE(of(map("a")).record_pass());
+  EXPECT_TRUE(of(map("a")).is_passed());
+  EXPECT_FALSE(of(map("b")).is_passed());
+  std::ofstream{config / "x.so"} << "new";
+  EXPECT_FALSE(of(map("a")).is_passed());
+}
+
+TEST_F(AProofRecord, BesideTheMapOutlivesTheDiskButNotATestThatIsBegun) {
+  const ProofRecord record = of(example_map());
+  ASSERT_TRUE(record.record_pass());
+  std::ofstream{config / "maps/4.tested"}
+      << "\xEF\xBB\xBF" << replaced(read_text_file(record.file()), "\n", " \r\n");
+  remove(record.file());
+  EXPECT_TRUE(record.is_passed());
+  ASSERT_TRUE(record.record_beginning());
+  EXPECT_FALSE(record.is_passed());
+}
+
+TEST_F(AProofRecord, ThatIsDamagedCountsForNothing) {
+  for (const char* text : {"", "passed", "passed 0", "\xFF\xFE"}) {
+    std::ofstream{data / "tested-4"} << text;
+    EXPECT_FALSE(of(example_map()).is_passed()) << text;
+  }
+}
+
+}  // namespace
+}  // namespace tidal
