@@ -127,13 +127,15 @@ play deploy.yml -e package=/srv/tidal.deb
 on_plant tidal-turbine check /etc/tidal/maps/0.toml --config /etc/tidal/array.toml
 [[ $(on_plant systemctl is-active tidal-plant@0 tidal-turbine@0 | xargs) == "inactive active" ]]
 until_all_show untested
+tests=()
 for turbine in {0..7}; do
   # Each step of the proof test becomes a line for the mock PLC, in place of a person at its sensors.
   on_plant tidal-turbine test --turbine "$turbine" --yes | sed -un 's/^Unplug rotor.*/set holding 202 1/p
     s/^Unplug second.*/set holding 202 2/p; s/^Plug.*/set holding 202 0/p
     s/^Trip.*/set holding 10 0/p; s/^Passed.*/set holding 10 1/p' | ssh 192.0.2.5 "cat >>/tmp/plc-$turbine" &
+  tests+=($!)
 done
-wait
+wait "${tests[@]}"
 sleep 1
 tidal restart --all --dir site
 until_all_show generating

@@ -7,7 +7,7 @@
 namespace tidal::lab::sim {
 namespace {
 
-// DRAWS-3. The fault ends at 8 s, and the operator's restarts begin new stops for over 3 s more.
+// The fault ends at 8 s, and the operator's restarts begin new stops for as long as it lasts.
 class AStuckSpeed : public testing::Test {
  protected:
   [[nodiscard]] bool is_after(TrueTime at, Duration start) const {
@@ -30,26 +30,39 @@ class AStuckSpeed : public testing::Test {
   UnitEvidence& unit = run.evidence.units.at(0);
 };
 
-TEST_F(AStuckSpeed, ThatComesRightKeepsItsTurbineStoppedUntilTheRotorIsBraked) {
-  const auto is_stopped_late = [&](const Recorded<SampleRecord>& sample) {
-    return sample.stop_cause == StopCause::bad_sensor && is_after(sample.at, 11s);
+TEST_F(AStuckSpeed, StopsItsTurbineOnlyUntilItComesRight) {
+  const auto is_stopped_after = [&](Duration start) {
+    return count(run, &UnitEvidence::samples, [&](const Recorded<SampleRecord>& sample) {
+             return sample.stop_cause == StopCause::bad_sensor && is_after(sample.at, start);
+           }) > 0;
   };
-  EXPECT_GT(count(run, &UnitEvidence::samples, is_stopped_late), 0);
-  EXPECT_EQ(unit.samples.back().stop_cause, StopCause::none);
+  EXPECT_TRUE(is_stopped_after(7'900ms));
+  EXPECT_FALSE(is_stopped_after(9s));
 }
 
-TEST_F(AStuckSpeed, ExcusesNoLateStopForAStaleOne) {
-  for (LatchChanged& change : unit.latches) {
-    if (change.latch.is_set()) change.latch.reason.rule = SensorRule::stale;
+TEST_F(AStuckSpeed, ExcusesNoStopThreeSecondsAfterItsEnd) {
+  for (Recorded<Fault>& fault : unit.faults) {
+    fault.at = fault.at - 3'500ms;
+    fault.until = fault.until.value() - 3'500ms;
   }
   expect_a_false_trip();
 }
 
-TEST_F(AStuckSpeed, ExcusesNoStopThreeSecondsAfterTheRotorIsSlow) {
-  for (Recorded<SampleRecord>& sample : unit.samples) {
-    if (is_after(sample.at, 8s)) sample.sensors.rotor_speed_urad_s = 0;
-  }
-  expect_a_false_trip();
+// DRAWS-4. The checker, which `play` runs, would report a second trip.
+TEST(ASpeedThatReadTooHigh, IsNotBlamedForAWildValueJustAfterItCameRight) {
+  const sim::Run run = play(parse_scenario(R"(
+      name = "test"
+      seed = 1
+      duration_s = 13
+      array = { turbines = 1, hosts = 3 }
+      sea = { profile = "storm", turbulence = 0.1 }
+      operators = { count = 3, setpoints_per_s = 0, auto_restarts = 100, auto_restart_after_ms = 100 }
+      event = [
+        { at_s = 5.2765, do = "sensor", target = "turbine:all", fault = "too_fast", for_ms = 200 },
+        { at_s = 5.4825, do = "sensor", target = "turbine:all", fault = "out_of_range", for_ms = 10 },
+      ])",
+                                           "test"));
+  EXPECT_EQ(count(run, StopCause::bad_sensor), 0);
 }
 
 }  // namespace

@@ -185,7 +185,7 @@ def a_proof_test_ends_with_its_command_or_a_lock(site: RealSite) -> None:
     status, output = follow_proof_test(site, 0, print)
     assert status == 1 and "is locked" in output and device.register(HEARTBEAT) == 0, output
     assert site.exit_status_of("unlock", "--turbine", 0) == 0
-    assert site.exit_status_of("start", "--turbine", 0) == 0
+    assert site.exit_status_of("set", "--turbine", 0, "--run") == 0
 
 
 def nothing_moves_after_the_test_until_a_person_says_so(site: RealSite) -> None:

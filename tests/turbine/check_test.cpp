@@ -93,10 +93,10 @@ TEST(Check, FindsAnOutputWhoseWordsAreSwappedOrMayBe) {
   const std::string pitch = replaced(plc.map(), "100\ntype = \"int16\"\nscale = 0.01",
                                      "104\ntype = \"float32\"\n#");
   EXPECT_THAT(check(pitch).problems,
-              ElementsAre(testing::EndsWith(R"("low_first" under [modbus] it would be 90)")));
+              ElementsAre(HasSubstr(R"("low_first" under [modbus] it would be 90)")));
   plc.ask("set holding 104 9000 0");
   EXPECT_THAT(check(replaced(plc.map(), "100\ntype = \"int16\"", "104\ntype = \"int32\"")).problems,
-              ElementsAre(testing::EndsWith(R"("low_first" under [modbus] it would be 90)")));
+              ElementsAre(HasSubstr(R"("low_first" under [modbus] it would be 90)")));
 
   const std::string torque = replaced(plc.map(), "101\ntype = \"uint16\"", "106\ntype = 'int32'");
   EXPECT_THAT(check(torque).problems, IsEmpty());

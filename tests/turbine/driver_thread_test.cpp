@@ -73,7 +73,7 @@ class ScriptedDriver final : public Driver {
       device_.is_hanging = true;
       std::this_thread::sleep_for(1ms);
     }
-    return {standard_input::count + 1, ChannelRead{++device_.reads}};
+    return {standard_input::count + 3, ChannelRead{++device_.reads}};
   }
   void between_requests(const std::function<void()>& work) override { between_requests_ = work; }
   [[nodiscard]] std::vector<ChannelRead> read_so_far() const override {
@@ -255,9 +255,10 @@ TEST(DeviceTurbine, WaitsForItsDeviceButNotForEver) {
   device.hangs = true;
   const auto thread = start(device);
   TripleBuffer<DeviceReport> reports;
+  const ProofOrders orders;
   const SignalSet signals = standard_signals(reference_model);
-  EXPECT_TRUE(DeviceTurbine(signals, *thread, 0ms, reports).is_ready());
-  DeviceTurbine patient{signals, *thread, 1h, reports};
+  EXPECT_TRUE(DeviceTurbine(signals, *thread, 0ms, reports, orders).is_ready());
+  DeviceTurbine patient{signals, *thread, 1h, reports, orders};
   EXPECT_FALSE(patient.is_ready());
   device.hangs = false;
   EXPECT_TRUE(eventually([&] { return patient.is_ready(); }));
@@ -267,14 +268,19 @@ class ATurbineBehindAPlc : public testing::Test {
  protected:
   static SignalSet never_stale(SignalSet set) {
     for (InputSignal& input : set.inputs) input.stale_after = 1h;
-    set.faults[0].stale_after = 1h;
+    set.faults[0].stale_after = set.second_speed.stale_after = 1h;
+    set.overspeed_switch.stale_after = 1h;
     return set;
   }
 
   void start_turbine() {
     thread = std::make_unique<DriverThread>(make_driver(map), signals, map.timing);
-    turbine = std::make_unique<DeviceTurbine>(signals, *thread, 1h, reports);
+    turbine = std::make_unique<DeviceTurbine>(signals, *thread, 1h, reports, orders);
     EXPECT_TRUE(eventually([&] { return turbine->is_ready(); }));
+  }
+
+  void show_speed(const std::string& mrad_s) {
+    for (const char* address : {"1 ", "9 "}) plc.ask("set holding " + (address + mrad_s));
   }
 
   std::string heartbeat_after_a_wake(const Demand& demand) {
@@ -290,6 +296,7 @@ class ATurbineBehindAPlc : public testing::Test {
   const TurbineMap map = parsed(plc.map());
   SignalSet signals = never_stale(map.declared.signals);
   TripleBuffer<DeviceReport> reports;
+  ProofOrders orders{.is_tested = true};
   std::unique_ptr<DriverThread> thread;
   std::unique_ptr<DeviceTurbine> turbine;
 };
@@ -304,6 +311,35 @@ TEST_F(ATurbineBehindAPlc, LeavesTheStopToItOnceTheSpeedIsBad) {
             (SensorAlarm{SensorRule::out_of_range, standard_input::rotor_speed, 30'000'000}));
 }
 
+TEST_F(ATurbineBehindAPlc, IsTurnedForATestOnlyWhileThatIsPermittedAndSupervised) {
+  orders.is_tested = false;
+  start_turbine();
+  for (const ProofFailure failure : {ProofFailure::unsupervised, ProofFailure::withheld}) {
+    turbine->permit_test(true);
+    orders.supervised_until = steady_clock::now() + 1h;
+    ++orders.tests_asked_for;
+    EXPECT_TRUE(eventually([&] { return heartbeat_after_a_wake({}) != "0"; }));
+    if (failure == ProofFailure::withheld) turbine->permit_test(false);
+    if (failure == ProofFailure::unsupervised) orders.supervised_until = steady_clock::now();
+    EXPECT_TRUE(eventually([&] {
+      return heartbeat_after_a_wake({}) == "0" && reports.newest().test.failure == failure;
+    }));
+  }
+}
+
+TEST_F(ATurbineBehindAPlc, StopsIfItsRepliesStayTooSlowForTheLoop) {
+  plc.ask("delay 25");
+  start_turbine();
+  EXPECT_TRUE(eventually([&] {
+    turbine->advance(100ms, {});
+    std::this_thread::sleep_for(1ms);
+    return reports.newest().alarm.has_value();
+  }));
+  const SensorAlarm alarm = reports.newest().alarm.value_or(SensorAlarm{});
+  EXPECT_EQ(alarm.rule, SensorRule::slow);
+  EXPECT_GT(alarm.counts, 130);
+}
+
 TEST_F(ATurbineBehindAPlc, GetsItsSafeValuesThoughItIsNeverDriven) {
   plc.ask("set holding 7 8");
   plc.ask("set holding 100 0");
@@ -314,7 +350,7 @@ TEST_F(ATurbineBehindAPlc, GetsItsSafeValuesThoughItIsNeverDriven) {
 
 TEST_F(ATurbineBehindAPlc, GivesAReceiptOnlyOnceItHasTakenAWriteEvenIfItIsLeftAlone) {
   for (const std::string speed : {"0", "1200"}) {
-    plc.ask("set holding 1 " + speed);
+    show_speed(speed);
     plc.ask("remove holding 103");
     start_turbine();
     turbine->advance(10ms, {});
@@ -354,7 +390,8 @@ TEST_F(ATurbineBehindAPlc, IsNotWrittenToForAReceiptUntilItsProgramHasRun) {
 
 TEST_F(ATurbineBehindAPlc, StopsUnderTheDefaultRulesWhenItsProgramFreezesThoughItStillAnswers) {
   signals = map.declared.signals;
-  plc.ask("set holding 1 1204 900 0 8300");
+  plc.ask("set holding 1 1204 900 0 8300 0x43FA");
+  show_speed("1204");
   const Demand running{9, 8'300, false};
   start_turbine();
   const auto runs = [&] {
@@ -373,17 +410,18 @@ TEST_F(ATurbineBehindAPlc, StopsUnderTheDefaultRulesWhenItsProgramFreezesThoughI
 }
 
 TEST_F(ATurbineBehindAPlc, DoesNotTakeTheTorqueThatItKeepsInItsOwnStopForStuck) {
-  plc.ask("set holding 1 500 9000 0 8300");
+  plc.ask("set holding 1 500 9000 0 8300 0x4350");
+  show_speed("500");
   start_turbine();
   for (int wake = 0; wake < 150; ++wake) EXPECT_EQ(heartbeat_after_a_wake({90, 0, false}), "0");
   EXPECT_EQ(reports.newest().alarm, std::nullopt);
 }
 
 TEST_F(ATurbineBehindAPlc, DoesNotTakeWhatChangedDuringAPauseForAJump) {
-  plc.ask("set holding 1 1200");
+  show_speed("1200");
   start_turbine();
   heartbeat_after_a_wake({});
-  plc.ask("set holding 1 600");
+  show_speed("600");
   std::this_thread::sleep_for(2 * map.timing.demand_lifetime);
   EXPECT_TRUE(eventually([&] { return thread->values().channels[1].value < 1.0; }));
   EXPECT_FALSE(turbine->read_sensors().is_suspect(standard_input::rotor_speed));

@@ -229,7 +229,7 @@ TEST(TurbineMap, KeepsASitesOwnSignalsOfTheSameNamesAndAddresses) {
   EXPECT_EQ(describe({SensorRule::reported, 7}, catalog), "the turbine reports the fault leak");
   EXPECT_EQ(describe({SensorRule::reported, 8}, catalog),
             "the turbine reports the fault overspeed");
-  EXPECT_EQ(describe({SensorRule::stale, second_speed_channel}, {}), "second_speed is stale");
+  EXPECT_EQ(describe({SensorRule::stale, second_speed_channel}, catalog), "second_speed is stale");
 }
 
 TEST(TurbineMap, RefusesEachMistakeWithItsLine) {

@@ -225,8 +225,8 @@ TEST(ModbusDriver, ReadsEachSignalInItsUnit) {
   for (const ChannelRead& read : open_driver(parsed(plc.map()))->read()) {
     values.push_back(read.value.value_or(1e9));
   }
-  EXPECT_THAT(values, ElementsAre(DoubleEq(-2.1), 0.001, 90, -40, -2, DoubleEq(41.5), 1, 40'001));
-  EXPECT_EQ(plc.ask("requests"), "ff0300000009 ff0400140001");
+  EXPECT_THAT(values, ElementsAre(DoubleEq(-2.1), 0.001, 90, -40, -2, DoubleEq(41.5), 1, 0.001, 1, 40'001));
+  EXPECT_EQ(plc.ask("requests"), "ff030000000b ff0400140001");
 }
 
 TEST(ModbusDriver, ReadsAScanCounterAmongTheInputRegisters) {
@@ -249,7 +249,7 @@ TEST(ModbusDriver, AsksNoMoreInAPollOnceTheConnectionBreaks) {
   Plc plc;
   plc.ask("next drop");
   for (const ChannelRead& read : open_driver(parsed(plc.map()))->read()) EXPECT_FALSE(read.value);
-  EXPECT_EQ(plc.ask("requests"), "ff0300000009");
+  EXPECT_EQ(plc.ask("requests"), "ff030000000b");
 }
 
 TEST(ModbusDriver, WritesNeighbouringOutputsAndTheHeartbeatAtOnce) {
@@ -292,7 +292,7 @@ TEST(ModbusDriver, LetsAWriteInBetweenTheRequestsOfARead) {
     driver->write(std::vector{9.25, 8300.0, 0.0}, WriteDeadline::max());
   });
   driver->read();
-  EXPECT_EQ(plc.ask("requests"), "ff0300000009 ff100064000408039d206c00000001 ff0400140001");
+  EXPECT_EQ(plc.ask("requests"), "ff030000000b ff100064000408039d206c00000001 ff0400140001");
 }
 
 TEST(ModbusDriver, InServiceAsksOnceMoreForALostReply) {
@@ -301,10 +301,10 @@ TEST(ModbusDriver, InServiceAsksOnceMoreForALostReply) {
   driver->between_requests([] {});
   plc.ask("next drop well drop");
   EXPECT_EQ(driver->read().at(standard_input::pitch).value, 90);
-  EXPECT_EQ(plc.ask("requests"), "ff0300000009 ff0300000009 ff0400140001");
+  EXPECT_EQ(plc.ask("requests"), "ff030000000b ff030000000b ff0400140001");
   plc.ask("next well drop");
   driver->read();
-  EXPECT_EQ(plc.ask("requests"), "ff0300000009 ff0400140001")
+  EXPECT_EQ(plc.ask("requests"), "ff030000000b ff0400140001")
       << "the oil can wait for the next poll";
 }
 
@@ -315,7 +315,7 @@ TEST(ModbusDriver, AsksLastForWhatCanWaitLongest) {
   open_driver(parsed(plc.map() + fault + "name = 'a'\naddress = 0\nstale_after_ms = 500" + fault +
                      "name = 'b'\naddress = 5"))
       ->read();
-  EXPECT_EQ(plc.ask("requests"), "ff0300000009 ff0200050001 ff0200000001 ff0400140001");
+  EXPECT_EQ(plc.ask("requests"), "ff030000000b ff0200050001 ff0200000001 ff0400140001");
 }
 
 TEST(ModbusDriver, FeathersInTheSafeStateButLeavesTorqueAndBrakeToThePlc) {

@@ -192,6 +192,7 @@ TEST_F(Monitor, FindsAStuckTorque) {
 TEST_F(Monitor, BlamesNoSensorForALimitInTheMap) {
   signals.outputs[torque_demand].max = 7'000;
   set(torque, 7'000);
+  set(power, 422e3);
   Instruments instruments{signals};
   for (int cycle = 0; cycle < 300; ++cycle) {
     instruments.advance(10ms, {9, 8'300, false});
@@ -301,7 +302,7 @@ TEST_F(Monitor, MarksASpikeButStopsOnlyForMany) {
 }
 
 TEST_F(Monitor, StopsForASpeedThatJumpsAndStaysThere) {
-  set(rotor_speed, 0.7);
+  set_speeds(0.7);
   EXPECT_THAT(run(100ms), StartsWith("rotor_speed is jumping: it went to 0.7 rad/s"));
   set_speeds(0.1);
   set(power, 41.5e3);

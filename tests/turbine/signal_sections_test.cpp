@@ -6,7 +6,7 @@
 #include "config/config.hpp"
 #include "core/schedule/plan.hpp"
 #include "core/schedule/stage.hpp"
-#include "turbine/setup/turbine_map.hpp"
+#include "turbine/fixtures.hpp"
 
 namespace tidal {
 namespace {
@@ -36,8 +36,11 @@ TEST(ASitesSignals, SurviveItsConfigAndChangeOnlyWithAStopOfTheArray) {
 }
 
 TEST(ASitesSignals, MustBeThoseOfTheMap) {
-  const TurbineMap map =
-      parse_turbine_map(std::string{declared} + "library.path = 'a.so'", "map.toml");
+  const std::string text = replaced(declared, "input = [", "input = [{name = 'rotor_speed', update_ms = 20, filter_ms = 0, step = 0},") + R"(
+      library.path = "a.so"
+      second_speed = {update_ms = 20, filter_ms = 0, step = 0}
+      overspeed_switch = {})";
+  const TurbineMap map = parse_turbine_map(text, "map.toml");
   const SignalCatalog of_map = catalog_of(map.declared.signals);
   SignalCatalog of_site = catalog_in(to_toml(of_map));
   EXPECT_EQ(first_difference(of_map, of_site), std::nullopt);

@@ -117,7 +117,8 @@ std::vector<OtherDecoding> ModbusDriver::decoded_otherwise(const ModbusPoint& po
     ModbusPoint other = point;
     other.type = type;
     other.word_order = order;
-    if (other.width() != point.width() || (type == point.type && order == point.word_order)) return;
+    const bool is_same = type == point.type && (order == point.word_order || point.width() == 1);
+    if (other.width() != point.width() || is_same) return;
     others.push_back({setting, other.decode(read.words)});
   };
   add(R"(word_order = "high_first")", point.type, WordOrder::high_first);
