@@ -4,7 +4,6 @@
 #pragma once
 
 #include "core/actuator/handover.hpp"
-#include "core/actuator/pitch_trim.hpp"
 #include "core/sensors/proof_test.hpp"
 
 namespace tidal {
@@ -46,7 +45,6 @@ class DeviceControl {
  private:
   Instruments instruments_;
   Handover handover_;
-  PitchTrim trim_{instruments_.signals()};
   std::optional<ProofTest> test_;
   Sensors sensors_;
   bool is_running_ = false;         // the device was last told to release its brake
