@@ -1,6 +1,6 @@
 # DOCK-1: A slow clock at the other gateway ends a sound token, though both gateways were never down together
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of the fixes to gateways and tools.
 
@@ -10,10 +10,8 @@ The fix of [DURABLE-1](durable-1.md) caused it: before that, the token worked th
 
 **Cause:** `Credentials::resume_dispute` in src/gateway/accounts/credentials.cpp gives the credential the slow gateway's `earlier_date`, and knows the age after a restart only if the clocks still differ by the recorded `lead_ms`. Gateway 0 knew the age, and saw gateway 1's clock change while its own ran on, but recorded neither. So after its restart `has_expired` counts from the slow date, and no gateway is left to issue the credential again.
 
-**Fix:** In part. That fix is undone for tokens, which keep their own date again. The earlier date now counts only for sessions.
+**Fix:** Disputes are gone. By [the rule](../credentials-and-clocks.md), a slow clock ends neither a session nor a token.
 
-What remains: a session ends early in the same way, and its holder must log in again. That is less harm than [DURABLE-1](durable-1.md), in which an expired one comes back. To try: record that one clock changed while the other ran on, and believe the second.
+**Test:** `RandomClocks.NeitherLengthenNorEndASessionOrAToken`, `AClockWithADeadBattery.EndsNoSessionOfTheOtherGateway` and `AClockWithADeadBattery.EndsNoTokenOfTheOtherGateway`.
 
-**Test:** `AClockWithADeadBattery.DISABLED_EndsNoSessionOfTheOtherGateway` shows the remainder. The fixed part has `AClockWithADeadBattery.EndsNoTokenOfTheOtherGateway`.
-
-**Cost:** DURABLE-1 stays open for tokens.
+**Cost:** That of [DURABLE-1](durable-1.md).

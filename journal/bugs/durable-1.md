@@ -1,6 +1,6 @@
 # DURABLE-1: A clock that was once ahead brings expired sessions and tokens back at every restart
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of power cuts on ext4, failing disks and wrong clocks.
 
@@ -8,12 +8,8 @@
 
 **Cause:** src/gateway/accounts/credentials.cpp clamps a future date to age zero, so each start grants a new lifetime.
 
-**Fix:** In part. A credential that was made while the gateways' clocks differed is [issued again once the clocks agree](../credentials-and-clocks.md), for what is left of its lifetime by the steady clock. One that a gateway has held for its whole lifetime is revoked. And a gateway that finds one dated over a minute ahead records a *sighting*, from which the lifetime counts while the date is still ahead.
+**Fix:** By [the rule](../credentials-and-clocks.md), a session counts down on a steady clock, and a token has the date that its maker names. A number of days is refused while the clocks are over an hour apart. If every clock in reach was ahead alike, the token shows that date, and only restrains while they are all before its making.
 
-A gateway that saw the clocks differ records that as a *dispute*. If after a restart they still differ so, that gives the age. Otherwise the earlier of the two dates counts for a session, unless a majority of clocks bore out the issuer's.
+**Test:** `RandomClocks.NeitherLengthenNorEndASessionOrAToken`, `AWrongWallClock.ThatWasAheadAtEveryGatewayGivesNoNewLifetimeWhenItsDateComes`, `AWrongWallClock.ThatWasAheadAndIsSetWhileEveryGatewayIsDownLengthensNoToken` and `Lifetimes.ATokenThatEveryClockDatedAheadOnlyRestrainsOnceTheyAreSet`.
 
-What remains: a token keeps its own date. The earlier one was tried for tokens too, and let a dead clock battery at the other gateway end sound ones ([DOCK-1](dock-1.md)). And if no other gateway saw the clock differ, as at a site's only gateway, a restart after the date has come believes it. The ledger then holds the wrong date and its sightings. A sighting from a clock that was behind reads the same, and to revoke by those let slow clocks end good tokens ([MENDED-3](mended-3.md), [MENDED-4](mended-4.md)).
-
-**Test:** `AWrongWallClock.DISABLED_ThatWasAheadAtEveryGatewayGivesNoNewLifetimeWhenItsDateComes` and `AWrongWallClock.DISABLED_ThatWasAheadAndIsSetWhileEveryGatewayIsDownLengthensNoToken` show the remainder. The fixed part has `AWrongWallClock.ThatWasAheadAndIsSetWhileEveryGatewayIsDownLengthensNoSession`, `AWrongWallClock.ThatIsBehindAtTheOtherGatewayEndsNoTokenWhileItsAgeCanBeKnown`, `AWrongWallClock.ThatIsStillWrongAfterBothHaveRestartedChangesNoLifetime`, `AWrongWallClock.ThatWasAheadGivesNoNewLifetimeAtEachRestart`, `AWrongWallClock.ThatWasAheadGivesNoNewLifetimeWhenItsDateComes` and `AWrongWallClock.ThatWasHoursAheadLengthensNoSession`.
-
-**Cost:** One more entry for each session that expires. An older build keeps sightings and disputes, and ignores them. A gateway whose clock is behind, after one was further behind, may refuse recent credentials until it is set. Of two gateways, a slow clock at either can now end a session early ([DOCK-1](dock-1.md)).
+**Cost:** Sessions end if every gateway's machine is off at once.

@@ -1,6 +1,6 @@
 # LISTED-21: A gateway that has lost its peers honours revoked accounts and tokens without a time limit
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** a review of the project's own record ([docs/security.md](../../docs/security.md)). It has been reproduced.
 
@@ -8,10 +8,8 @@
 
 **Cause:** src/gateway/accounts trusts its own copy for as long as it runs.
 
-**Fix:** The revocations are fixed by the rule of [TRACED-4](traced-4.md). For wrong clocks, a gateway that has held a credential for its whole lifetime records its end ([DURABLE-1](durable-1.md)). What remains: if every gateway restarted during that lifetime, one that starts with its clock behind, and is not outvoted, still honours the credential, for one more lifetime at most.
+**Fix:** The revocations are fixed by the rule of [TRACED-4](traced-4.md). For wrong clocks, [the rule](../credentials-and-clocks.md) takes no wall clock into account for a session, and a token that any clock in reach finds expired may only restrain.
 
-Two gateways [cannot tell that](../credentials-and-clocks.md) from a shorter outage after which the other's clock is ahead. To refuse in both would let one wrong clock shut every token out of the sound gateway. So with two no fix is possible. Among three or more, a credential has also expired if it has by most gateways' clocks.
+**Test:** `RandomClocks.NeitherLengthenNorEndASessionOrAToken`, `AWrongWallClock.ThatIsBehindRevivesNoSessionThatEndedDuringAnOutage` and `Lifetimes.NoClockRevivesATokenThatTheGatewaysSawExpire`.
 
-**Test:** `AWrongWallClock.DISABLED_ThatIsBehindRevivesNoSessionThatEndedDuringAnOutage` shows the remainder. `AThirdGateway.WhoseClockIsBehindRevivesNoSessionThatEndedDuringAnOutage`, and the rest of the suites AThirdGateway and AWrongWallClock, guard what is mended.
-
-**Cost:** Those of the two fixes.
+**Cost:** One clock that is past a token's date restricts it at every gateway, until that clock is set.

@@ -1,6 +1,6 @@
 # LISTED-25: Some access cannot be taken back
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** a review of the project's own record ([docs/security.md](../../docs/security.md)). It has been reproduced, as far as its test goes.
 
@@ -8,8 +8,10 @@
 
 **Cause:** Keys and certificates have no revocation (src/core/wire/keys.cpp, src/site/secrets.cpp), and a reset ends only sessions.
 
-**Fix:** None yet. Each part needs a new capability, and none seems to break a promise. C4 has a new password end only sessions, and docs/security.md tells an engineer to revoke the tokens, which works. To end them at each reset would cut off the programs of whoever has forgotten a password. C5 covers calls, and a takeover is none. C11 assumes that no host lies. To try: a reset that is asked to end the tokens too, entries for takeovers, and a rotation when a host is replaced.
+**Fix:** In part. A new password [ends the account's tokens](../passwords-and-tokens.md).
 
-**Test:** `tests/open_bugs/cluster/a_token_outlives_the_reset_of_its_owners_password.py`, for the tokens.
+What remains are the spare, the replaced host and the certificates. Each needs a new capability, and none breaks a promise: C5 covers calls, and a takeover is none, and C11 assumes that no host lies. Rotating the keys, or replacing the authority, takes that access back at a cost in availability. To try: entries for takeovers, and a rotation when a host is replaced.
 
-**Cost:** none
+**Test:** None yet. What remains are capabilities that do not exist, so there is no call to make. `ShuttingOut.EndsEveryEarlierSecretThroughCutsAndRestores` guards the tokens.
+
+**Cost:** A program needs an account of its own, or it stops when its owner changes her password.

@@ -1,6 +1,6 @@
 # MENDED-13: A backup that 3bddfc9d restored outranks a later backup, so the old password holds
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of the fixes to tools and access.
 
@@ -8,10 +8,8 @@
 
 **Cause:** The fix of [DURABLE-6](durable-6.md). Dates decide only against entries with a record of their restore, and 3bddfc9d writes none. In the accounts ledger they look like entries that were saved under a slow clock.
 
-**Fix:** The restore names each password or webhook that stays though it is dated before the backup's, asks for the right one, and exits with 1. So it no longer claims an end state that it cannot know.
+**Fix:** The restore cannot know which password is the later: 3bddfc9d's entries are byte for byte those that gateways with a slow clock would have saved. So it [voids the password](../passwords-and-tokens.md), with its sessions and tokens, and exits with 1 until another is set. A webhook in such doubt is still only named.
 
-What remains: the earlier password works until somebody sets another. No fix seems possible. 3bddfc9d's restore leaves nothing in the trail or in a ledger, and its entries are byte for byte those that gateways with a slow clock would have saved, which G9 forbids a restore to undo.
+**Test:** `APassword.ThatARestoreWithoutARecordMayHaveBroughtIsVoidUntilItIsReset` and `APassword.ThatWasSavedUnderSlowClocksOutlastsARestore`.
 
-**Test:** `ABackup.DoubtsAnEarlierPasswordThatARestoreWithoutARecordMayHaveBrought`. `tests/open_bugs/stored/a_backup_that_the_last_release_restored_outranks_a_later_one.py` shows what remains.
-
-**Cost:** A password that was saved under a slow clock must be set once more before a restore exits with 0.
+**Cost:** A password that an earlier release saved under a slow clock may have to be set once more.

@@ -8,8 +8,8 @@
 
 **Cause:** The fix of [TRACED-4](traced-4.md). It doubted a restarted gateway until that had met all others, and did not count shutting someone out as a restraint.
 
-**Fix:** A gateway that keeps up with all others but one takes every call. One that does not still lists accounts, revokes tokens, removes accounts and lowers roles.
+**Fix:** A gateway that may lack a revocation still lists accounts, revokes tokens, removes accounts and lowers roles. For a time it also took starts beside a restarted gateway, but that let TRACED-4 through, so those now need `tidal account trust`.
 
-**Test:** `AThirdGateway.StartsTurbinesWithOneOtherThatHasRestarted` and `AThirdGateway.ShutsOthersOutAndLetsNobodyInWhileItIsCutOff`.
+**Test:** `AThirdGateway.StartsTurbinesWithOneOtherThatHasRestartedOnceThatIsTrusted` and `AThirdGateway.ShutsOthersOutAndLetsNobodyInWhileItIsCutOff`.
 
-**Cost:** TRACED-4 is open where a revocation has lost both copies. A removed engineer can shut others out at a gateway that is cut off. A new password also gives access, so there it needs the site token.
+**Cost:** A removed engineer can shut others out at a gateway that is cut off. A new password also gives access, so there it needs the site token.

@@ -1,6 +1,6 @@
 # TRACED-4: A gateway that knows it is behind honours a revoked token
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of suspected losses.
 
@@ -8,12 +8,10 @@
 
 **Cause:** `ReplicationStatus::update` in src/gateway/store/replication.cpp never leaves `current`. Entries are only pushed, so the gateway can fetch none.
 
-**Fix:** A gateway among three or more must have shown within the last 3 s that it holds all that was saved, or be keeping up with all gateways but one, none of which has come back empty since that one was heard. Otherwise sessions and tokens get 503 for all but stops, locks, lower limits, revocations, and the logins and viewers' reads that those need. The router refuses by default, so a new route is covered. Carrying entries in replies would have mended only a cut in one direction.
+**Fix:** A gateway among three or more must have shown within the last 3 s that it holds all that was saved. It may do without one silent gateway, but [only if none of the rest has restarted](../silent-gateways.md) since that one was heard, as an old disk looks like a good one. Otherwise sessions and tokens get 503 for all but stops, locks, lower limits, revocations, and the logins and viewers' reads that those need. The router refuses by default, so a new route is covered. Carrying entries in replies would have mended only a cut in one direction.
 
 From format 13 such a gateway has the unit leave the limits out of a stop with an id, wherever one would rise. A ramp that it takes with a lower export limit is for that order alone, and later orders keep the rate before it.
 
-What remains: if one of the two gateways that saved a revocation is dead and the other comes back with an old copy of its disk, a third that was cut off meanwhile honours the token. No fix is possible while two of three gateways are to serve. No running machine has a trace of the revocation, so the two are in the very state of a site where none was made, and the second gateway only restarted. To doubt every restarted gateway caused [MENDED-5](mended-5.md).
+**Test:** `ASilentGateway.VouchesForNoTokenWhateverDiskAnotherComesBackWith`, `AThirdGateway.StartsNothingForATokenWhoseRevocationAnOldDiskHasUndone`, `AThirdGateway.StartsNothingForATokenWhoseRevocationHasLostBothCopies`, `AThirdGateway.StartsNothingForARevokedTokenWhileOnlyItsOwnCallsGetThrough`, `AThirdGateway.HasTheUnitLeaveAHigherLimitOutOfAStopThatHasAnId`, `AThirdGateway.KeepsNoRampThatItTookWhileItWasCutOffForLaterOrders` and the rest of that suite, and the trial `a_gateway_that_may_lack_a_revocation_only_stops_turbines`.
 
-**Test:** `AThirdGateway.DISABLED_StartsNothingForATokenWhoseRevocationAnOldDiskHasUndone` shows the old disk. The fixed part has `AThirdGateway.StartsNothingForATokenWhoseRevocationHasLostBothCopies`, `AThirdGateway.StartsNothingForARevokedTokenWhileOnlyItsOwnCallsGetThrough`, `AThirdGateway.HasTheUnitLeaveAHigherLimitOutOfAStopThatHasAnId`, `AThirdGateway.KeepsNoRampThatItTookWhileItWasCutOffForLaterOrders` and the rest of that suite, and the trial `a_gateway_that_may_lack_a_revocation_only_stops_turbines`.
-
-**Cost:** A revoked token can still read, stop, lock, curtail and, as far as its role allows, shut others out at such a gateway. The last of three needs `tidal account trust` or the site token to start a turbine. So do three of five.
+**Cost:** A revoked token can still read, stop, lock, curtail and, as far as its role allows, shut others out at such a gateway. The last of three needs `tidal account trust` or the site token to start a turbine. So do three of five, and two of three if one of them has restarted.

@@ -13,6 +13,7 @@ using Json = nlohmann::json;
 namespace {
 
 constexpr const char* restore_kind = "restore";
+constexpr const char* replaces_password = "replaces_password";  // in each since format 14
 
 bool has(const LatestEntries::Brought& brought, const LatestEntries::Latest& entry) {
   return std::ranges::any_of(brought, [&](const LogSegment& each) {
@@ -54,10 +55,11 @@ void LatestEntries::add(const LogSegment& segment) {
     }
     if (body.contains("password_hash")) {
       const Json reset = body.value("after_reset", Json{stamp.tick, stamp.log});
-      note("password " + id, {reset.at(0), reset.at(1)},
-           {{"id", id},
-            {"password_hash", body["password_hash"]},
-            {"spared_session", body.value("spared_session", "")}});
+      Json password{{"id", id},
+                    {"password_hash", body["password_hash"]},
+                    {"spared_session", body.value("spared_session", "")}};
+      if (body.contains(replaces_password)) password[replaces_password] = body[replaces_password];
+      note("password " + id, {reset.at(0), reset.at(1)}, password);
     }
   }
 }
@@ -126,25 +128,41 @@ LogSegment BackupHistory::repeats_of(const LatestEntries& at_gateways, UtcTime n
   return repeats;
 }
 
-std::vector<std::string> BackupHistory::doubts_about(const LatestEntries& at_gateways,
-                                                     UtcTime now) const {
-  std::vector<std::string> doubts;
-  const auto weigh = [&](const std::string& words, const LatestEntries::Latest* theirs,
-                         const LatestEntries::Latest* own) {
-    if (theirs == nullptr || own == nullptr || at_gateways.was_restored(*theirs)) return;
-    // A log that the backup has is one of its own history, so the rest of that is later.
-    if (versions_.of(theirs->stamp.log) == 0 && is_dated_before(theirs->row, own->row, now))
-      doubts.push_back(words);
-  };
-  weigh("webhook", at_gateways.find(webhook_settings_kind), latest_.find(webhook_settings_kind));
+// A log that the backup has is one of its own history, so the rest of that is later.
+bool BackupHistory::may_be_older(const LatestEntries& at_gateways,
+                                 const LatestEntries::Latest* theirs,
+                                 const LatestEntries::Latest* own, UtcTime now) const {
+  return theirs != nullptr && own != nullptr && !at_gateways.was_restored(*theirs) &&
+         versions_.of(theirs->stamp.log) == 0 && is_dated_before(theirs->row, own->row, now);
+}
+
+bool BackupHistory::doubts_webhook(const LatestEntries& at_gateways, UtcTime now) const {
+  return may_be_older(at_gateways, at_gateways.find(webhook_settings_kind),
+                      latest_.find(webhook_settings_kind), now);
+}
+
+// Every tidal that can read a backup of format 14 records its restore. So a password of that format
+// is never in doubt, and one that is set after this stays, however slow the gateways' clocks are.
+std::vector<std::string> BackupHistory::void_doubtful_passwords(const LatestEntries& at_gateways,
+                                                                UtcTime now,
+                                                                LogSegment& repeats) const {
+  std::vector<std::string> names;
   for (const std::string& name : latest_.names) {
-    const auto password_in = [&](const LatestEntries& entries) {
-      return entries.find("password " + entries.account_named(name));
-    };
-    if (at_gateways.tokens.is_revoked(at_gateways.account_named(name))) continue;
-    weigh("password of " + name, password_in(at_gateways), password_in(latest_));
+    const std::string id = at_gateways.account_named(name);
+    const LatestEntries::Latest* theirs = at_gateways.find("password " + id);
+    if (theirs == nullptr || at_gateways.tokens.is_revoked(id)) continue;
+    const Json body = Json::parse(theirs->row.body);
+    const LatestEntries::Latest* own = latest_.find("password " + latest_.account_named(name));
+    const bool is_doubtful =
+        !body.contains(replaces_password) && may_be_older(at_gateways, theirs, own, now);
+    if (is_doubtful || body.at("password_hash") == "") names.push_back(name);
+    if (!is_doubtful) continue;
+    LedgerRow& row = repeats.rows.emplace_back(theirs->row);
+    row.number = ++repeats.through;
+    row.tick = std::max(theirs->stamp.tick, own->stamp.tick) + 2;  // above a repeat of it too
+    row.body = Json{{"id", id}, {"password_hash", ""}, {replaces_password, true}}.dump();
   }
-  return doubts;
+  return names;
 }
 
 void BackupHistory::add_orphaned_tokens(const LatestEntries& at_gateways,

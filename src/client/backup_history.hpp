@@ -55,10 +55,14 @@ class BackupHistory {
   // Adds to the result of `repeats_of` the backup's tokens whose accounts have been made again.
   void add_orphaned_tokens(const LatestEntries& at_gateways, LogSegment& repeats) const;
 
-  // Like "password of ada", for each of the gateways' entries that stays though it is dated before
-  // the backup's. A clock was behind, or a build that kept no record restored an older backup.
-  [[nodiscard]] std::vector<std::string> doubts_about(const LatestEntries& at_gateways,
-                                                      UtcTime now) const;
+  // An entry of the gateways is in doubt if it stays though it is dated before the backup's. Either
+  // a clock was behind, or a build that kept no record restored an older backup.
+  [[nodiscard]] bool doubts_webhook(const LatestEntries& at_gateways, UtcTime now) const;
+
+  // Adds to the result of `repeats_of` an empty password, which matches nothing, in place of each
+  // that is in doubt. Returns the names of the backup's accounts that then have an empty one.
+  std::vector<std::string> void_doubtful_passwords(const LatestEntries& at_gateways, UtcTime now,
+                                                   LogSegment& repeats) const;
 
   // The names of those that came from a backup which has no log in common with this one.
   [[nodiscard]] std::vector<std::string> export_orders_of_other_backups(
@@ -80,6 +84,9 @@ class BackupHistory {
                                                         const LatestEntries::Latest& theirs) const;
   [[nodiscard]] bool is_dated_before(const LedgerRow& theirs, const LedgerRow& own,
                                      UtcTime now) const;
+  [[nodiscard]] bool may_be_older(const LatestEntries& at_gateways,
+                                  const LatestEntries::Latest* theirs,
+                                  const LatestEntries::Latest* own, UtcTime now) const;
 
   KnownExportOrders orders_;
   LatestEntries latest_;

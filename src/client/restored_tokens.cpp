@@ -47,7 +47,8 @@ AccessRole LoggedTokens::role_of(const std::string& account) const {
   return lowest;
 }
 
-// A token that was revoked stays so, since a revocation names no account.
+// A token that was revoked stays so, since a revocation names no account. And it goes on naming its
+// earlier owner, so that a new password of either ends it, whichever backup brings that.
 void LoggedTokens::hand_over(const std::string& owner, const std::string& heir,
                              const LoggedTokens& at_gateways, LogSegment& log) const {
   if (is_revoked(owner) || at_gateways.is_revoked(owner)) return;
@@ -55,6 +56,7 @@ void LoggedTokens::hand_over(const std::string& owner, const std::string& heir,
   for (const auto& [hash, row] : tokens_) {
     Json body = Json::parse(row.body);
     if (body.at("account") != owner || at_gateways.tokens_.contains(hash)) continue;
+    body["earlier_accounts"].push_back(owner);
     body.update({{"account", heir}, {"role", name_of(std::min(most, role_in(body)))}});
     LedgerRow& repeat = log.rows.emplace_back(row);
     repeat.number = ++log.through;

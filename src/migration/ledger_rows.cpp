@@ -8,7 +8,7 @@
 #include <tuple>
 
 #include "core/control/law.hpp"
-#include "gateway/store/old_entries.hpp"
+#include "migration/old_entries.hpp"
 
 namespace tidal::migration {
 namespace {
@@ -117,7 +117,7 @@ void for_each_readable(const std::vector<LedgerRowV11>& rows, const auto& take) 
 }  // namespace
 
 std::string upgraded_body(std::string_view kind, std::int64_t utc_ms, const std::string& body) {
-  return gateway::in_present_form(kind, utc_ms, body);
+  return in_present_form(kind, utc_ms, body);
 }
 
 void upgrade_backup_line(Json& line) {

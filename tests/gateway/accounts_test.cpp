@@ -348,22 +348,6 @@ TEST(ABackup, OutranksNoEntryFromAfterItWasTakenWhateverDatesItsOwnHave) {
   }
 }
 
-TEST(ABackup, DoubtsAnEarlierPasswordThatARestoreWithoutARecordMayHaveBrought) {
-  const auto account_at = [](std::int64_t utc_ms) {
-    LogSegment segment = password_at(utc_ms);
-    segment.rows[0].body = R"({"id":"ada","name":"ada","password_hash":"any"})";
-    return segment;
-  };
-  BackupHistory history;
-  history.add(account_at(30'000));
-  LatestEntries at_gateways;
-  at_gateways.add(account_at(5'000));
-  EXPECT_EQ(history.doubts_about(at_gateways, UtcTime{40s}),
-            std::vector<std::string>{"password of ada"});
-  at_gateways.add(password_at(35'000));
-  EXPECT_TRUE(history.doubts_about(at_gateways, UtcTime{40s}).empty());
-}
-
 TEST(ABackup, DoubtsTheExportLimitOfAnUnrelatedBackupWhateverItsDate) {
   LogSegment other = password_at(90'000);
   other.rows[0].kind = "export_limit";

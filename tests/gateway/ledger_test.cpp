@@ -954,28 +954,25 @@ TEST_F(BareLedgers, DoNotWaitForALongFileToBeScrubbedAgainWithinADay) {
 
 TEST_F(BareLedgers, TakeNoGatewayOfAnEarlierFormatForAPeer) {
   Ledger& ledger = start(0, "0.db");
-  ledgers[1].emplace(
-      loop,
-      LedgerSetup{
-          .gateway = 1, .gateways = 2, .transport = [](auto...) {}, .format = first_format - 1});
+  ledgers[1].emplace(loop, LedgerSetup{.gateway = 1,
+                                       .gateways = 2,
+                                       .transport = [](auto...) {},
+                                       .format = first_spoken_format - 1});
   pass(1s);
   EXPECT_FALSE(ledger.is_connected(1));
 }
 
-TEST_F(BareLedgers, ConvertWhatAGatewayOfAnEarlierFormatPushes) {
-  using Json = nlohmann::json;
-  std::vector<Json> orders;
-  const auto start_and_listen = [&] {
-    start(0, "0.db").subscribe("export_limit",
-                               [&](const LedgerEntry& entry) { orders.push_back(entry.body); });
-    pass(1s);
-  };
-  start_and_listen();
-  const LedgerRow row{1, 1, 1, 1LL << 42U, "export_limit", R"({"limit_w":900})"};
-  ledgers[0]->answer(Json(LedgerPush{.from = 1, .segments = {{7, 0, 1, {row}}}}).dump());
+// Up to format 13 a push named no format.
+TEST_F(BareLedgers, TakeNoEntryThatAGatewayOfAnEarlierFormatPushes) {
+  Ledger& ledger = start(0, "0.db");
   pass(1s);
-  start_and_listen();
-  EXPECT_EQ(orders, std::vector<Json>(2, Json{{"limit_w", 900}, {"ordinal", 1}}));
+  LedgerPush push{.from = 1, .segments = {{7, 0, 1, {{1, 1, 1, 1LL << 42U, "note", "1"}}}}};
+  EXPECT_EQ(ledger.answer(nlohmann::json(push).dump()), "");
+  EXPECT_EQ(notes[0], 0);
+  EXPECT_FALSE(ledger.is_connected(1));
+  push.format = newest_format;
+  EXPECT_NE(ledger.answer(nlohmann::json(push).dump()), "");
+  EXPECT_EQ(notes[0], 1);
 }
 
 TEST_F(BareLedgers, PassOnWhatAFailedDiskHasNotTaken) {

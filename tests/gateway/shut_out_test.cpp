@@ -1,4 +1,5 @@
 // Whoever has been shut out stays out: at a gateway that is cut off, and under wrong wall clocks.
+#include "gateway/http/fields.hpp"
 #include "gateway/orders/json.hpp"
 #include "gateway/orders/restraint.hpp"
 #include "gateway/site.hpp"
@@ -14,8 +15,11 @@ class AnEngineer : public Site {
     pass(200ms);
   }
 
+  // By its maker's clock, which is right.
   Json make_token(int days) {
-    return call(0, "POST", "tokens", {{"name", "scada"}, {"days", days}}, log_in(0, "eve")).body;
+    const UtcTime expires = ManualLoop{machines[0].array.now}.utc() + days * 24h;
+    const Json body{{"name", "scada"}, {"expires_utc_ms", milliseconds_of(expires)}};
+    return call(0, "POST", "tokens", body, log_in(0, "eve")).body;
   }
 
   // The scripted units save nothing, so a call that is taken has no answer yet.
@@ -250,11 +254,16 @@ TEST_F(AThirdGateway, HasTheUnitLeaveAHigherLimitOutOfAStopThatHasAnId) {
   EXPECT_THAT(answer->body["results"][0].dump(), testing::HasSubstr("revocation"));
 }
 
-TEST_F(AThirdGateway, StartsTurbinesWithOneOtherThatHasRestarted) {
+TEST_F(AThirdGateway, StartsTurbinesWithOneOtherThatHasRestartedOnceThatIsTrusted) {
+  const std::string stolen = call(0, "POST", "tokens", {{"name", "stolen"}}).body["id"];
   kill(0);
   kill(1);
   start(1);
   pass(revocation_delay + 1s);
+  for (const int gateway : {1, 2}) EXPECT_EQ(try_to_start(gateway), 503) << gateway;
+  EXPECT_EQ(call(2, "DELETE", "tokens/" + stolen, {}, token["token"]).body["outcome"], "saved");
+  ASSERT_EQ(call(1, "POST", "trust").status, 200);
+  pass(500ms);
   for (const int gateway : {1, 2}) EXPECT_EQ(try_to_start(gateway), taken) << gateway;
 }
 
@@ -269,7 +278,7 @@ TEST_F(AThirdGateway, StartsNothingForATokenWhoseRevocationHasLostBothCopies) {
   for (const int gateway : {1, 2}) EXPECT_EQ(try_to_start(gateway), 503);
 }
 
-TEST_F(AThirdGateway, DISABLED_StartsNothingForATokenWhoseRevocationAnOldDiskHasUndone) {
+TEST_F(AThirdGateway, StartsNothingForATokenWhoseRevocationAnOldDiskHasUndone) {
   for (const int other : {0, 1}) cut(other, 2);
   kill(1);
   copy(folder(1), folders / "copy");
@@ -283,6 +292,43 @@ TEST_F(AThirdGateway, DISABLED_StartsNothingForATokenWhoseRevocationAnOldDiskHas
   pass(revocation_delay);
   EXPECT_EQ(try_to_start(2), 503);
 }
+
+enum class Disk : std::uint8_t { kept, old, empty };
+
+// The revocation is saved without gateway 2. Then gateway 0 falls silent, and the disk of gateway 1
+// is all that can be asked. The flags say whether gateway 0 dies or is only cut off, and whether
+// gateway 2 restarts as well.
+class ASilentGateway : public AThirdGateway,
+                       public testing::WithParamInterface<std::tuple<Disk, bool, bool>> {};
+
+TEST_P(ASilentGateway, VouchesForNoTokenWhateverDiskAnotherComesBackWith) {
+  const auto [disk, dies, third_restarts] = GetParam();
+  kill(1);
+  copy(folder(1), folders / "old");
+  start(1);
+  for (const int other : {0, 1}) cut(other, 2);
+  revoke_without_it();
+  kill(1);
+  if (disk != Disk::kept) remove_all(folder(1));
+  if (disk == Disk::old) rename(folders / "old", folder(1));
+  heal();
+  for (const int other : {1, 2}) cut(0, other);
+  if (dies) kill(0);
+  if (third_restarts) kill(2);
+  if (third_restarts) start(2, /*waits=*/false);
+  start(1, /*waits=*/false);
+  for (int round = 0; round < 50; ++round) {
+    pass(100ms);
+    for (const int gateway : {1, 2}) ASSERT_NE(try_to_start(gateway), taken) << gateway;
+  }
+  heal();
+  if (dies) start(0);
+  for (const int gateway : {1, 2}) EXPECT_TRUE(until([&] { return try_to_start(gateway) == 401; }));
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, ASilentGateway,
+                         testing::Combine(testing::Values(Disk::kept, Disk::old, Disk::empty),
+                                          testing::Bool(), testing::Bool()));
 
 TEST_F(AThirdGateway, TakesNoSlowerRampForTheSameExportLimitWhileItIsCutOff) {
   for (const int other : {0, 1}) cut(other, 2);
@@ -374,7 +420,6 @@ TEST_F(AWrongWallClock, ThatWasAheadGivesNoNewLifetimeAtEachRestart) {
   expect_at_both(for_a_day, 401);
 }
 
-// No gateway saw the clocks differ, so none issues the session again.
 TEST_F(AWrongWallClock, ThatWasAheadAtEveryGatewayGivesNoNewLifetimeAtEachRestart) {
   for (const int gateway : {0, 1}) kill(gateway);
   for (auto& machine : machines) machine.loop.step_wall_clock(year);
@@ -391,8 +436,7 @@ TEST_F(AWrongWallClock, ThatWasAheadAtEveryGatewayGivesNoNewLifetimeAtEachRestar
   expect_at_both(session, 401);
 }
 
-// The open bug DURABLE-1, as is the next.
-TEST_F(AWrongWallClock, DISABLED_ThatWasAheadAndIsSetWhileEveryGatewayIsDownLengthensNoToken) {
+TEST_F(AWrongWallClock, ThatWasAheadAndIsSetWhileEveryGatewayIsDownLengthensNoToken) {
   machines[0].loop.step_wall_clock(6h);
   pass(500ms);
   const std::string for_a_day = make_token(1)["token"];
@@ -403,7 +447,7 @@ TEST_F(AWrongWallClock, DISABLED_ThatWasAheadAndIsSetWhileEveryGatewayIsDownLeng
   expect_at_both(for_a_day, 401);
 }
 
-TEST_F(AWrongWallClock, DISABLED_ThatWasAheadAtEveryGatewayGivesNoNewLifetimeWhenItsDateComes) {
+TEST_F(AWrongWallClock, ThatWasAheadAtEveryGatewayGivesNoNewLifetimeWhenItsDateComes) {
   for (const int gateway : {0, 1}) kill(gateway);
   for (auto& machine : machines) machine.loop.step_wall_clock(year);
   restart_both_after(1s);
@@ -481,7 +525,7 @@ TEST_F(AWrongWallClock, ThatIsSetRevivesNoSessionThatWasEndedMeanwhile) {
   for (const std::string& secret : {logged_out, reset}) expect_at_both(secret, 401);
 }
 
-TEST_F(AWrongWallClock, DISABLED_ThatIsSetWhileEveryGatewayIsDownChangesNoLifetime) {
+TEST_F(AWrongWallClock, ThatIsSetWhileEveryGatewayIsDownChangesNoLifetime) {
   for (const auto error : {-6h, 6h}) {
     machines[0].loop.step_wall_clock(error);
     pass(500ms);
@@ -553,8 +597,7 @@ TEST_F(AClockWithADeadBattery, EndsNoTokenOfTheOtherGateway) {
   EXPECT_EQ(status_after_restarts_in_turn(make_token(30)["token"]), 200);
 }
 
-// The open bug DOCK-1.
-TEST_F(AClockWithADeadBattery, DISABLED_EndsNoSessionOfTheOtherGateway) {
+TEST_F(AClockWithADeadBattery, EndsNoSessionOfTheOtherGateway) {
   EXPECT_EQ(status_after_restarts_in_turn(log_in(0, "eve")), 200);
 }
 
@@ -604,7 +647,7 @@ TEST_F(AWrongWallClock, ThatIsBehindRevivesNoSessionThatAnotherGatewaySawEnd) {
   expect_at_both(session, 401);
 }
 
-TEST_F(AWrongWallClock, DISABLED_ThatIsBehindRevivesNoSessionThatEndedDuringAnOutage) {
+TEST_F(AWrongWallClock, ThatIsBehindRevivesNoSessionThatEndedDuringAnOutage) {
   const std::string session = log_in(0, "eve");
   machines[1].loop.step_wall_clock(-2h);
   kill(1);

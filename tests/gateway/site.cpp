@@ -41,6 +41,7 @@ void Site::start(int gateway, bool waits) {
                .transport = transport,
                .hash_cost = HashCost::least,
                .post = [this, gateway](const auto&... post) { on_webhook_post(gateway, post...); },
+               .boot = 1 + gateway + machine.reboots * std::ssize(machines),
                .longest_disk_wait = 30s});
   EXPECT_TRUE(!waits || until([&] { return is_current(gateway); }));
 }
@@ -51,6 +52,11 @@ void Site::kill(int gateway) {
   machine.api.reset();
   machine.array.gateway.witness() = Witness{0, 1};
   ++machine.incarnations;
+}
+
+void Site::power_off(int gateway) {
+  kill(gateway);
+  ++machines.at(gateway).reboots;
 }
 
 void Site::install_next_build() {
@@ -167,7 +173,7 @@ void Site::deliver(PeerMessage pending) {
     if (!receiver.answers_sweeps) boost::replace_first(reply, "wants_more", "ignored");
     if (!receiver.names_its_format) {
       if (pending.message.starts_with(LostLatches::prefix)) reply.clear();
-      const std::string earlier = R"("format":)" + std::to_string(first_format) + R"(,"ignored":)";
+      const std::string earlier = R"("format":)" + std::to_string(newest_format) + R"(,"ignored":)";
       boost::replace_first(reply, R"("format":)", earlier);
     }
     pending.replied(reply);

@@ -32,6 +32,7 @@ class Site : public testing::Test {
     std::optional<Api> api;
     std::size_t planned_turbines = 0;  // in the schedule that `api` has
     int incarnations = 0;
+    int reboots = 0;
     bool is_paused = false;
     bool names_its_format = true;  // to other gateways
     // Or, like 3bddfc9d, it gives only periods that have ended, and keeps no gateway from leaving.
@@ -44,7 +45,8 @@ class Site : public testing::Test {
   // Each waits until it is current, unless it says otherwise.
   void start(int gateway, bool waits = true);
   void kill(int gateway);
-  void install_next_build();  // restarts every gateway, speaking the rehearsal format too
+  void power_off(int gateway);  // which also ends its machine's steady clock
+  void install_next_build();    // restarts every gateway, speaking the rehearsal format too
   [[nodiscard]] std::filesystem::path folder(int gateway) const;
   void cut(int one, int other);
   void block(int from, int to) { cuts_.insert({from, to}); }  // `to` can still call `from`

@@ -3,6 +3,7 @@ token that was replaced, and through the console in a real browser. maintenance_
 Each yields a sentence for whatever is wrong."""
 
 import contextlib
+import hashlib
 import itertools
 import json
 import select
@@ -27,7 +28,7 @@ from harness.launcher import GATEWAYS, LONG_WAIT_S, eventually, wait_until
 
 HOUR_S, DAY_S = 3600, 86_400
 CERTIFICATE_DAYS = 825
-REMAINING_LIFE_S = 1
+REMAINING_LIFE_S = 3
 FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 SECRETS = {"site.key", "authority.key", "gateway.token"}
 CHROMIUM_FLAGS = ["--headless", "--no-sandbox", "--disable-gpu", "--remote-debugging-pipe"]
@@ -117,6 +118,26 @@ def restart_gateways(array, **environment):
         array.launch(gateway, **environment)
 
 
+def copy_of_session(client, session, left_s, opened):
+    """Makes a session like this one, which was opened at that monotonic time, with little left."""
+
+    def entry():
+        logs = body_of(client.ask(0, "/ledgers/accounts")).get("by_life", [])
+        segments = (body_of(client.ask(0, f"/ledgers/accounts?life={log}")) for log, _ in logs)
+        rows = (row for segment in segments for row in segment.get("rows", []))
+        return next((row for row in rows if digest(session) in row["body"]), None)
+
+    def digest(secret):
+        return hashlib.blake2b(secret.encode(), digest_size=32).hexdigest()
+
+    row, secret = eventually(entry, "the session's entry"), session[::-1]
+    body = json.loads(row["body"]) | {"hash": digest(secret)}
+    body["ends"]["ms"] -= int(1000 * (12 * HOUR_S - (time.monotonic() - opened) - left_s))
+    rows = [row | {"number": 1, "body": json.dumps(body)}]
+    client.ask(1, "/ledgers/accounts", {"life": 7, "after": 0, "through": 1, "rows": rows})
+    return secret
+
+
 def credentials_expire(array, client):
     def grant(path, body, token=None):
         return body_of(client.ask(0, path, body, token=token))["token"]
@@ -126,24 +147,27 @@ def credentials_expire(array, client):
     session, made = grant("/session", login), time.monotonic()
     one_day = grant("/tokens", {"name": "brief", "days": 1}, session)
     usual = grant("/tokens", {"name": "usual"}, session)
-    lifetimes_s = {session: 12 * HOUR_S, one_day: DAY_S, usual: 365 * DAY_S}
+    lifetimes_s = {one_day: DAY_S, usual: 365 * DAY_S}
     # Back at the true time, nothing may have been deleted meanwhile.
     for ahead_s in (12 * HOUR_S - 300, DAY_S - 300, 365 * DAY_S - 300, 365 * DAY_S + 1, 0):
         restart_gateways(array, **set_wall_clock(array, ahead_s))
         for token, lifetime_s in lifetimes_s.items():
             if (seen := statuses(client, token)) != {200 if ahead_s < lifetime_s else 401}:
-                yield f"a credential of {lifetime_s} s gets {seen} after {ahead_s} s"
+                yield f"a token of {lifetime_s} s gets {seen} after {ahead_s} s"
+        if (seen := statuses(client, session)) != {200}:
+            yield f"a new session gets {seen} under wall clocks that are {ahead_s} s ahead"
     set_wall_clock(array, lifetimes_s[one_day])
-    if (seen := statuses(client, session)) != {401}:
-        yield f"gateways that started a day behind give an old session {seen} once they know it"
-    left_s = lifetimes_s[session] - (time.monotonic() - made)
-    restart_gateways(array, **set_wall_clock(array, left_s - REMAINING_LIFE_S))
-    statuses(client, session)
-    with open_stream(array.access["gateways"][1], session) as stream:
+    if not wait_until(lambda: statuses(client, one_day) == {401}, 1):
+        yield "gateways that started a day behind take an old token once they know it"
+    set_wall_clock(array, 0)
+    brief = copy_of_session(client, session, REMAINING_LIFE_S, made)
+    with open_stream(array.access["gateways"][1], brief) as stream:
+        if stream.status != 200:
+            yield f"a session with {REMAINING_LIFE_S} s left gets {stream.status}"
         with contextlib.suppress(*CONNECTION_ERRORS):
             if not wait_until(lambda: not stream.readline(), REMAINING_LIFE_S + 5):
                 yield "the stream of a session still flows 5 s after its end"
-    if not wait_until(lambda: statuses(client, session) == {401}, 5):
+    if not wait_until(lambda: statuses(client, brief) == {401}, 5):
         yield "a session does not end while its gateways run"
 
 

@@ -66,8 +66,8 @@ std::string tokens_page(std::string_view json) {
 // Only the secret goes to the standard output, so that it can be sent to a file.
 std::string new_token_page(std::string_view json) {
   const Json token = Json::parse(json);
-  fmt::print(stderr, "Token {} is shown only this once. {}", token.value("id", ""),
-             receipt_page(json));
+  fmt::print(stderr, "Token {} is shown only this once. It expires at {} UTC. {}",
+             token.value("id", ""), utc_text(token.at("expires_utc_ms")), receipt_page(json));
   return token.value("token", "") + '\n';
 }
 
@@ -277,7 +277,8 @@ void add_account_subcommands(CLI::App& account) {
       .runs([](const AccountFlags& flags) {
         flags.send("PATCH", flags.path_in(accounts_path), {{"role", flags.role}});
       });
-  CommandBuilder{account, "reset", "Give an account another password, and end its sessions"}
+  CommandBuilder{account, "reset",
+                 "Give an account another password, and end its sessions and tokens"}
       .with_argument("name", "The account's name")
       .with_password()
       .example("account reset ada")
@@ -289,7 +290,8 @@ void add_account_subcommands(CLI::App& account) {
       .with_argument("name", "The account's name")
       .example("account remove ada")
       .runs([](const AccountFlags& flags) { flags.send("DELETE", flags.path_in(accounts_path)); });
-  CommandBuilder{account, "password", "Change your own password, after `tidal login`"}
+  CommandBuilder{account, "password",
+                 "Change your own password, which ends your tokens; log in first"}
       .with_password()
       .with_new_password()
       .example("account password")
@@ -314,8 +316,10 @@ void add_token_subcommands(CLI::App& token) {
       .runs([](const AccountFlags& flags) {
         if (flags.days != std::round(flags.days))
           throw InputError("--for: give whole days, like 30d");
-        Json body{
-            {"name", flags.name}, {"days", std::lround(flags.days)}, {"nonce", random_secret()}};
+        const auto expires = std::chrono::system_clock::now() + std::lround(flags.days) * 24h;
+        Json body{{"name", flags.name},
+                  {"expires_utc_ms", expires.time_since_epoch() / 1ms},
+                  {"nonce", random_secret()}};
         if (!flags.role.empty()) body["role"] = flags.role;
         flags.send("POST", tokens_path, body, new_token_page);
       });

@@ -307,16 +307,22 @@ class LedgerRestore {
     gateway::VersionVector read;
     copy_ledger(client_, "accounts", read,
                 std::bind_front(&gateway::LatestEntries::add, &at_gateways));
-    for (const std::string& subject : history_.doubts_about(at_gateways, wall_clock())) {
-      counts_.note_unfinished(fmt::format(
-          "The {} is not the backup's, and is dated before it; set the right one, and repeat this.",
-          subject));
+    if (history_.doubts_webhook(at_gateways, wall_clock())) {
+      counts_.note_unfinished(
+          "The webhook is not the backup's, and is dated before it; set the right one, and repeat "
+          "this.");
     }
     of_other_backups_ = history_.export_orders_of_other_backups(at_gateways);
     const auto [cycle, cycle_length] = cycle_and_length();
     const gateway::RestoredAlarms alarms{history_.alarms(), at_gateways.alarms, cycle, wall_clock(),
                                          cycle_length};
     gateway::LogSegment repeats = history_.repeats_of(at_gateways, wall_clock());
+    for (const auto& name : history_.void_doubtful_passwords(at_gateways, wall_clock(), repeats)) {
+      counts_.note_unfinished(fmt::format(
+          "The password of {0} was not the backup's, and may have been older, so it no longer "
+          "works; set one with `tidal account reset {0}`, and repeat this.",
+          name));
+    }
     history_.add_orphaned_tokens(at_gateways, repeats);
     history_.add_record_of_restore(at_gateways, repeats);
     send_ahead(repeats);

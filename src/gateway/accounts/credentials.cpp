@@ -3,7 +3,6 @@
 #include "core/base/errors.hpp"
 #include "gateway/http/fields.hpp"
 #include "gateway/link/lock_holder.hpp"
-#include "gateway/store/believed_time.hpp"
 #include "site/secrets.hpp"
 
 namespace tidal::gateway {
@@ -18,9 +17,6 @@ constexpr std::size_t id_digits = 16;
 constexpr Duration logout_kept_for = 30 * 24h;
 
 constexpr Duration review_period = 250ms;
-constexpr auto usual_clock_error = 1min;
-
-bool are_close(UtcTime one, UtcTime other) { return abs(one - other) <= usual_clock_error; }
 
 AccessRole role_in(const Json& role) { return named(role.get<std::string>(), AccessRole::none); }
 
@@ -62,9 +58,20 @@ Credentials::Credentials(EventLoop& loop, Ledger& ledger, std::string_view site_
   ledger.subscribe("account", std::bind_front(&Credentials::apply_account, this));
   ledger.subscribe("credential", std::bind_front(&Credentials::apply_credential, this));
   ledger.subscribe("revocation", std::bind_front(&Credentials::apply_revocation, this));
-  ledger.subscribe("sighting", std::bind_front(&Credentials::apply_sighting, this));
-  ledger.subscribe("dispute",
-                   [this](const LedgerEntry& entry) { open_disputes_.push_back(entry.body); });
+  read_entries_of_earlier_formats();
+}
+
+// Gateways recorded a *dispute* if their clocks differed when a credential was issued. Nothing can
+// give such a session's age any more.
+void Credentials::read_entries_of_earlier_formats() {
+  ledger_.subscribe("sighting", [this](const LedgerEntry& entry) {
+    UtcTime& earliest = sighted_.try_emplace(entry.body.at("id"), entry.at).first->second;
+    earliest = std::min(earliest, entry.at);
+  });
+  ledger_.subscribe("dispute", [this](const LedgerEntry& entry) {
+    if (entry.body.at("entry").contains("password_mark"))
+      revoked_[entry.body.at("id")] = LocalTime::max();
+  });
 }
 
 Caller Credentials::identify(std::string_view secret) const {
@@ -75,133 +82,69 @@ Caller Credentials::identify(std::string_view secret) const {
   const Account& owner = owner_of(*found);
   // It may have been revoked, so it gives no role. But the trail can say whose call was refused.
   if (!is_current()) return {owner.name, AccessRole::none};
-  return {owner.name, std::min(owner.role, found->max_role), found->id, found->name,
-          owner.adds_id ? owner.id : ""};
+  return {.name = owner.name,
+          .role = std::min(owner.role, found->max_role),
+          .credential = found->id,
+          .token_name = found->name,
+          .account_id = owner.adds_id ? owner.id : "",
+          .may_have_expired = found->lifetime.validity(present_time()) != Validity::valid};
 }
 
 bool Credentials::has_ended(std::string_view secret) const {
-  const auto found = credentials_.find(digest_of(secret).substr(0, id_digits));
-  return was_revoked(secret) ||
+  const std::string id = digest_of(secret).substr(0, id_digits);
+  const auto found = credentials_.find(id);
+  return revoked_.contains(id) ||
          (found != credentials_.end() &&
-          (has_expired(found->second) || revoked_.contains(found->second.account)));
+          (found->second.lifetime.validity(present_time()) == Validity::ended ||
+           revoked_.contains(found->second.account)));
 }
 
 bool Credentials::may_lack_revocation() const { return ledger_.may_lack_saved(revocation_delay); }
 
 void Credentials::advance() {
-  std::erase_if(open_disputes_, std::bind_front(&Credentials::resume_dispute, this));
-  if (!is_current()) return;
-  for (const auto& [dispute, keep] : std::exchange(new_disputes_, {}))
-    ledger_.append("dispute", dispute, keep);
-  redate_once_clocks_agree();
+  if (!is_current()) {
+    next_review_ = LocalTime::min();  // so that no call is served before a review
+    return;
+  }
   if (loop_.now() < next_review_) return;
   next_review_ = loop_.now() + review_period;
-  const std::uint16_t own = ledger_.own_gateway();
-  for (const auto& [id, one] : credentials_) {
+  const PresentTime clocks = present_time();
+  for (auto& [id, one] : credentials_) {
     if (revoked_.contains(id)) continue;
-    if (has_run_out(one)) {
-      revoke(one, {});
-    } else if (is_dated_ahead(one) && !sightings_[id].gateways.contains(own)) {
-      ledger_.append("sighting", {{"id", id}, {"gateway", own}}, time_to_expiry_date(one));
-    }
+    one.lifetime.follow(clocks);
+    if (sighted_.contains(id)) one.lifetime.apply_sighting(sighted_[id], clocks);
+    if (one.lifetime.has_run_out(clocks)) revoke(one, {});
   }
+  if (clocks.now >= next_sweep_) forget_what_has_ended();
 }
 
-std::optional<bool> Credentials::do_clocks_agree() const {
-  std::optional<bool> agree;
-  for (const LedgerPeer& peer : ledger_.peers()) {
-    if (const auto theirs = peer.utc()) agree = agree != false && are_close(*theirs, loop_.utc());
+void Credentials::forget_what_has_ended() {
+  const PresentTime clocks = present_time();
+  next_sweep_ = clocks.now + 1h;
+  std::erase_if(credentials_,
+                [&](const auto& one) { return one.second.lifetime.has_run_out(clocks); });
+  std::erase_if(revoked_, [&](const auto& one) { return one.second < clocks.now; });
+}
+
+PresentTime Credentials::present_time() const {
+  return {loop_.now(), wall_clocks(), ledger_.steady_clocks(), is_current()};
+}
+
+// A credential without a digest of an account's password goes with its first, or with the last
+// that it got before format 14.
+bool Credentials::has_outlived_its_password(const Credential& credential) const {
+  const auto outlived = [&](const std::string& id, const std::string& digest) {
+    const auto found = accounts_.find(id);
+    if (found == accounts_.end() || revoked_.contains(id)) return true;
+    const Account& account = found->second;
+    if (digest.empty()) return account.has_replaced_password;
+    return credential.id != account.spared_session && digest != digest_of(account.password_hash);
+  };
+  std::string digest = credential.password_digest;
+  for (const std::string& earlier : credential.earlier_accounts) {
+    if (outlived(earlier, std::exchange(digest, {}))) return true;
   }
-  return agree;
-}
-
-// The issuer's clock as it runs now, if two clocks still differ as they did then. Neither has been
-// set in that case. This gateway may be on either side.
-std::optional<UtcTime> Credentials::issuers_time(UtcTime::duration lead) const {
-  const UtcTime own = loop_.utc();
-  for (const LedgerPeer& peer : ledger_.peers()) {
-    const std::optional<UtcTime> theirs = peer.utc();
-    if (!theirs || are_close(*theirs, own)) continue;
-    if (are_close(*theirs, own + lead)) return own + lead;
-    if (are_close(*theirs, own - lead)) return own;
-  }
-  return std::nullopt;
-}
-
-// Where nothing gives a session's age, the earlier date counts: to log in again does less harm than
-// a session that outlasts its time. A token keeps its own, as its program could not even stop a
-// turbine until somebody made another. Returns whether the dispute needs no more looking at.
-bool Credentials::resume_dispute(const Json& dispute) {
-  const auto found = credentials_.find(dispute.at("id"));
-  if (found == credentials_.end() || milliseconds_of(found->second.made) != dispute.at("made_ms"))
-    return is_current();
-  Credential& one = found->second;
-  const UtcTime believed{1ms * dispute.value("believed_ms", milliseconds_of(one.made))};
-  if (one.is_session() && believed < one.made - usual_clock_error)
-    one.earlier_date = std::min(one.earlier_date.value_or(believed), believed);
-  if (one.is_age_known) {
-    // This gateway may not have seen the clocks differ itself.
-    const auto agrees = [&](const LedgerPeer& peer) {
-      const std::optional<UtcTime> theirs = peer.utc();
-      return dispute.at("gateway") == peer.gateway() && theirs && are_close(*theirs, loop_.utc());
-    };
-    if (!one.earlier_date) return true;
-    if (std::ranges::none_of(ledger_.peers(), agrees)) return false;
-    disputed_[one.id] = dispute.at("entry");
-    return true;
-  }
-  const auto by_issuer = issuers_time(1ms * dispute.at("lead_ms").get<std::int64_t>());
-  if (!by_issuer) return false;
-  one.deadline =
-      loop_.now() + std::clamp<UtcTime::duration>(one.expires - *by_issuer, 0s, one.lifetime());
-  one.was_received_late = false;
-  one.is_age_known = true;
-  disputed_[one.id] = dispute.at("entry");
-  return true;
-}
-
-// The new entry is kept until after the first, which would otherwise count again.
-void Credentials::redate_once_clocks_agree() {
-  if (disputed_.empty() || do_clocks_agree() != true) return;
-  for (auto& [id, body] : std::exchange(disputed_, {})) {
-    const Credential* one = credential(id);
-    if (one == nullptr) continue;
-    const auto left = std::chrono::floor<std::chrono::seconds>(one->deadline - loop_.now());
-    if (are_close(loop_.utc() + left, one->expires) && !one->earlier_date) continue;
-    body["lifetime_s"] = left.count();
-    ledger_.append("credential", body, std::max<Duration>(left, time_to_expiry_date(*one)) + 24h);
-  }
-}
-
-Duration Credentials::time_to_expiry_date(const Credential& credential) const {
-  return std::clamp(credential.expires - loop_.utc(), UtcTime::duration{},
-                    std::chrono::floor<UtcTime::duration>(forever));
-}
-
-bool Credentials::is_dated_ahead(const Credential& credential) const {
-  return credential.made > loop_.utc() + usual_clock_error;
-}
-
-// This ends a credential everywhere and for good, so no wall clock has a say in it.
-bool Credentials::has_run_out(const Credential& credential) const {
-  return loop_.now() - credential.received >= credential.lifetime();
-}
-
-// As far as this gateway can tell, whose wall clock may be wrong. A sighting may come from a clock
-// that was behind, so it counts only while this one finds the date ahead too.
-bool Credentials::has_expired(const Credential& credential) const {
-  if (loop_.now() >= credential.deadline) return true;
-  if (credential.was_received_late &&
-      std::max(loop_.utc(), believed_time(ledger_, loop_.utc())) >= credential.expires) {
-    return true;
-  }
-  if (!credential.is_age_known && credential.earlier_date &&
-      loop_.utc() - credential.lifetime() >= *credential.earlier_date) {
-    return true;
-  }
-  const auto seen = sightings_.find(credential.id);
-  return seen != sightings_.end() && is_dated_ahead(credential) &&
-         loop_.utc() - credential.lifetime() >= seen->second.earliest;
+  return outlived(credential.account, digest);
 }
 
 AccessRole Credentials::present_role(const Caller& caller) const {
@@ -265,19 +208,15 @@ const Credential* Credentials::credential(const std::string& id) const {
   const auto found = credentials_.find(id);
   if (found == credentials_.end() || revoked_.contains(id)) return nullptr;
   const Credential& credential = found->second;
-  const auto owner = accounts_.find(credential.account);
-  if (has_expired(credential) || owner == accounts_.end() || !is_live(owner->second)) {
-    return nullptr;
-  }
-  const bool is_outdated = credential.is_session() && id != owner->second.spared_session &&
-                           credential.password_digest != digest_of(owner->second.password_hash);
-  return is_outdated ? nullptr : &credential;
+  const bool is_good = credential.lifetime.validity(present_time()) != Validity::ended &&
+                       !has_outlived_its_password(credential) && is_live(owner_of(credential));
+  return is_good ? &credential : nullptr;
 }
 
 std::vector<const Credential*> Credentials::tokens() const {
   std::vector<const Credential*> good;
   for (const auto& [id, one] : credentials_) {
-    if (!one.is_session() && credential(id) != nullptr) good.push_back(&one);
+    if (!one.is_session && credential(id) != nullptr) good.push_back(&one);
   }
   std::ranges::sort(good, {}, &Credential::made);
   return good;
@@ -314,7 +253,8 @@ void Credentials::add_account(const NameClaim& claim, AccessRole role,
                   {"name", claim.name},
                   {"apart", is_contested(claim)},
                   {"role", name_of(role)},
-                  {"password_hash", password_hash}},
+                  {"password_hash", password_hash},
+                  {"replaces_password", false}},
                  forever, std::move(settled));
 }
 
@@ -333,7 +273,9 @@ void Credentials::change_account(const Account& account, const Caller& by,
     }
   }
   if (!password_hash.empty()) {
-    body.update({{"password_hash", password_hash}, {"spared_session", spared_session}});
+    body.update({{"password_hash", password_hash},
+                 {"replaces_password", true},
+                 {"spared_session", spared_session}});
     if (is_own) body["after_reset"] = {present.reset_stamp.tick, present.reset_stamp.log};
   }
   ledger_.append("account", body, forever, std::move(settled));
@@ -344,32 +286,41 @@ void Credentials::remove_account(const Account& account, Ledger::Settled settled
 }
 
 void Credentials::open_session(const Account& account, Issued issued) {
-  issue({{"account", account.id}, {"password_mark", digest_of(account.password_hash)}},
-        session_lifetime, random_secret(), std::move(issued));
+  Json body = Lifetime::counting_down(session_lifetime, ledger_.steady_clocks());
+  body.update({{"account", account.id}, {"password_mark", digest_of(account.password_hash)}});
+  issue(std::move(body), random_secret(), std::move(issued));
 }
 
 void Credentials::add_token(const Account& account, const std::string& name, AccessRole max_role,
-                            Duration lifetime, const std::string& secret, Issued issued) {
-  issue({{"account", account.id}, {"name", name}, {"role", name_of(max_role)}}, lifetime, secret,
-        std::move(issued));
+                            UtcTime expires, const std::string& secret, Issued issued) {
+  Json body = Lifetime::until(expires, wall_clocks());
+  body.update({{"account", account.id},
+               {"name", name},
+               {"role", name_of(max_role)},
+               {"password_digest", digest_of(accounts_.at(account.id).password_hash)}});
+  issue(std::move(body), secret, std::move(issued));
 }
 
 bool Credentials::was_revoked(std::string_view secret) const {
-  return revoked_.contains(digest_of(secret).substr(0, id_digits));
+  const std::string id = digest_of(secret).substr(0, id_digits);
+  const auto found = credentials_.find(id);
+  return revoked_.contains(id) ||
+         (found != credentials_.end() && has_outlived_its_password(found->second));
 }
 
-void Credentials::issue(Json body, Duration lifetime, const std::string& secret, Issued issued) {
+void Credentials::issue(Json body, const std::string& secret, Issued issued) {
   const std::string hash = digest_of(secret);
-  body.update({{"hash", hash}, {"lifetime_s", lifetime / 1s}});
-  ledger_.append("credential", body, lifetime,
+  body["hash"] = hash;
+  ledger_.append("credential", body, 1s * body.at("lifetime_s").get<std::int64_t>(),
                  [this, secret, id = hash.substr(0, id_digits), issued = std::move(issued)](
                      LedgerReceipt receipt) { issued(secret, credentials_[id], receipt); });
 }
 
 void Credentials::revoke(const Credential& credential, Ledger::Settled settled) {
-  const Duration left = time_to_expiry_date(credential);
-  ledger_.append("revocation", {{"id", credential.id}, {"is_logout", credential.is_session()}},
-                 credential.is_session() ? left + logout_kept_for : forever, std::move(settled));
+  const Duration left = std::clamp(credential.lifetime.expires() - loop_.utc(), UtcTime::duration{},
+                                   std::chrono::floor<UtcTime::duration>(forever));
+  ledger_.append("revocation", {{"id", credential.id}, {"is_logout", credential.is_session}},
+                 credential.is_session ? left + logout_kept_for : forever, std::move(settled));
 }
 
 void Credentials::apply_account(const LedgerEntry& entry) {
@@ -384,6 +335,7 @@ void Credentials::apply_account(const LedgerEntry& entry) {
     account.made_stamp = std::max(account.made_stamp, entry.stamp);  // a restore may repeat it
   }
   if (body.contains("role")) apply_role(account, entry);
+  account.has_replaced_password |= body.value("replaces_password", false);
   const Json after = body.value("after_reset", Json{entry.stamp.tick, entry.stamp.log});
   const LamportStamp reset{after.at(0), after.at(1)};
   if (body.contains("password_hash") &&
@@ -396,58 +348,23 @@ void Credentials::apply_account(const LedgerEntry& entry) {
 }
 
 void Credentials::apply_credential(const LedgerEntry& entry) {
-  const LocalTime now = loop_.now();
-  if (now >= next_sweep_) {
-    next_sweep_ = now + 1h;
-    for (const auto& [id, one] : credentials_) {
-      if (one.deadline >= now) continue;
-      sightings_.erase(id);
-      disputed_.erase(id);
-    }
-    std::erase_if(credentials_, [&](const auto& one) { return one.second.deadline < now; });
-    std::erase_if(revoked_, [&](const auto& one) { return one.second < now; });
-  }
   const Json& body = entry.body;
   const std::string hash = body.at("hash");
-  const std::chrono::seconds lifetime{body.at("lifetime_s").get<std::uint32_t>()};
-  const bool is_new = ledger_.is_new(entry.stamp);
-  const auto age =
-      std::clamp<UtcTime::duration>(loop_.utc() - entry.at, 0s, is_new ? 0s : lifetime);
+  const bool is_session = body.contains("password_mark");
   const Credential credential{
       .id = hash.substr(0, id_digits),
       .hash = hash,
       .account = body.at("account"),
       .name = body.value("name", ""),
       .max_role = body.contains("role") ? role_in(body["role"]) : AccessRole::last,
-      .password_digest = body.value("password_mark", ""),
+      .is_session = is_session,
+      .password_digest = body.value(is_session ? "password_mark" : "password_digest", ""),
+      .earlier_accounts = body.value("earlier_accounts", std::vector<std::string>{}),
       .made = entry.at,
-      .expires = entry.at + lifetime,
-      .stamp = entry.stamp,
-      .deadline = now + (lifetime - age),
-      .received = now,
-      .was_received_late = !is_current(),
-      .is_age_known = is_new};
+      .lifetime = {entry, loop_.now()},
+      .stamp = entry.stamp};
   Credential& known = credentials_.try_emplace(credential.id, credential).first->second;
   if (credential.stamp > known.stamp) known = credential;
-  if (is_new && (!are_close(entry.at, loop_.utc()) || do_clocks_agree() == false)) {
-    disputed_[credential.id] = body;
-  }
-  if (is_new && !are_close(entry.at, loop_.utc())) {
-    new_disputes_.emplace_back(
-        Json{{"id", credential.id},
-             {"gateway", ledger_.own_gateway()},
-             {"made_ms", milliseconds_of(entry.at)},
-             {"believed_ms", milliseconds_of(believed_time(ledger_, loop_.utc()))},
-             {"lead_ms", (entry.at - loop_.utc()) / 1ms},
-             {"entry", body}},
-        std::max<Duration>(lifetime, time_to_expiry_date(credential)) + 24h);
-  }
-}
-
-void Credentials::apply_sighting(const LedgerEntry& entry) {
-  Sightings& sightings = sightings_[entry.body.at("id")];
-  sightings.gateways.insert(entry.body.at("gateway").get<std::uint16_t>());
-  sightings.earliest = std::min(sightings.earliest, entry.at);
 }
 
 void Credentials::apply_revocation(const LedgerEntry& entry) {

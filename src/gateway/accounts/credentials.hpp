@@ -6,12 +6,9 @@
 // which the holder set herself gives way to one that somebody else set without her gateway knowing.
 // No secret is stored, only its hash.
 //
-// After a restart only wall clocks can give a credential's age, and the one that dated it may have
-// been wrong. So gateways record what they learn while they run: that a credential has run out, as
-// a revocation, and that its date had yet to come, as a *sighting*. If the gateways' clocks
-// differed when it was issued, those who saw that issue it again once the clocks agree, for the
-// rest of its lifetime. They record that *dispute* too, so that they can go on with it after a
-// restart.
+// A session or a token lasts only as long as the password under which it was made. It carries that
+// password's digest, so this also ends one that a gateway made before it heard of the change.
+// lifetime.hpp says when each expires.
 #pragma once
 
 #include <fmt/format.h>
@@ -22,6 +19,7 @@
 #include <set>
 #include <string_view>
 
+#include "gateway/accounts/lifetime.hpp"
 #include "gateway/http/messages.hpp"
 #include "gateway/http/router.hpp"
 #include "gateway/store/ledger.hpp"
@@ -48,6 +46,7 @@ inline std::string digest_of(std::string_view text) {
 inline constexpr const char* site_token_name = "site token";  // which no account can have
 
 inline constexpr Duration session_lifetime = 12h;  // a long shift
+static_assert(session_lifetime < SteadyClocks::kept_for);
 
 // Gateways that are apart may each set an account's role, and their clocks cannot be trusted to say
 // which was later. So a change names those that it replaces, and the lowest of the rest holds.
@@ -62,8 +61,9 @@ struct Account {
   std::string name;
   UtcTime made;
   AccessRole role = AccessRole::none;
-  std::string password_hash;
-  std::string spared_session;  // the one that set the password, and so survives the change
+  std::string password_hash;           // empty if a restore has voided it
+  std::string spared_session;          // the one that set the password, and so survives the change
+  bool has_replaced_password = false;  // since format 14
 
   bool adds_id = false;  // to the name under which it holds locks
 
@@ -92,22 +92,13 @@ struct Credential {
   std::string account;
   std::string name;                        // a token's
   AccessRole max_role = AccessRole::last;  // a token's highest role
-  std::string password_digest;  // a session's: it ends when the account has another password
+  bool is_session = false;
+  std::string password_digest;  // empty in a token from before format 14
+  // Of a token that restores have handed on to accounts that were made again, its maker's first.
+  std::vector<std::string> earlier_accounts;
   UtcTime made;
-  UtcTime expires;
+  Lifetime lifetime;
   LamportStamp stamp;
-  LocalTime deadline;  // `expires`, safe from steps of the wall clock
-  LocalTime received;
-
-  // The entry arrived while catching up, so only the wall clock gave its age, and that clock may
-  // have been behind. So its expiry is checked against the wall clock as well.
-  bool was_received_late = false;
-
-  bool is_age_known = false;            // whatever its date
-  std::optional<UtcTime> earlier_date;  // of its issue, by another gateway's clock
-
-  [[nodiscard]] bool is_session() const { return !password_digest.empty(); }
-  [[nodiscard]] UtcTime::duration lifetime() const { return expires - made; }
 };
 
 class Credentials : public Authenticator {
@@ -124,8 +115,10 @@ class Credentials : public Authenticator {
   }
   [[nodiscard]] std::uint64_t version() const override { return version_; }
 
-  // Records sightings, and the ends of credentials. Call this in each turn of the loop.
+  // Records the ends of credentials that have run out. Call this in each turn of the loop.
   void advance();
+
+  [[nodiscard]] WallClocks wall_clocks() const { return wall_clocks_of(ledger_, loop_.utc()); }
 
   // The role that a caller has now, who was identified earlier.
   [[nodiscard]] AccessRole present_role(const Caller& caller) const;
@@ -156,29 +149,19 @@ class Credentials : public Authenticator {
   using Issued = std::function<void(const std::string& secret, const Credential&, LedgerReceipt)>;
   void open_session(const Account& account, Issued issued);
   void add_token(const Account& account, const std::string& name, AccessRole max_role,
-                 Duration lifetime, const std::string& secret, Issued issued);
-  [[nodiscard]] bool was_revoked(std::string_view secret) const;
+                 UtcTime expires, const std::string& secret, Issued issued);
+  [[nodiscard]] bool was_revoked(std::string_view secret) const;  // or ended by a new password
   void revoke(const Credential& credential, Ledger::Settled settled);
 
  private:
-  struct Sightings {
-    UtcTime earliest = UtcTime::max();
-    std::set<std::uint16_t> gateways;
-  };
-
-  bool resume_dispute(const nlohmann::json& dispute);
-  [[nodiscard]] std::optional<UtcTime> issuers_time(UtcTime::duration lead) const;
-  void redate_once_clocks_agree();
-  [[nodiscard]] std::optional<bool> do_clocks_agree() const;  // none without another gateway
-  void issue(nlohmann::json body, Duration lifetime, const std::string& secret, Issued issued);
+  void issue(nlohmann::json body, const std::string& secret, Issued issued);
   void apply_account(const LedgerEntry& entry);
   void apply_credential(const LedgerEntry& entry);
   void apply_revocation(const LedgerEntry& entry);
-  void apply_sighting(const LedgerEntry& entry);
-  [[nodiscard]] Duration time_to_expiry_date(const Credential& credential) const;
-  [[nodiscard]] bool is_dated_ahead(const Credential& credential) const;
-  [[nodiscard]] bool has_run_out(const Credential& credential) const;
-  [[nodiscard]] bool has_expired(const Credential& credential) const;
+  void read_entries_of_earlier_formats();
+  void forget_what_has_ended();
+  [[nodiscard]] PresentTime present_time() const;
+  [[nodiscard]] bool has_outlived_its_password(const Credential& credential) const;
   [[nodiscard]] bool is_live(const Account& account) const;
   [[nodiscard]] bool is_contested(const NameClaim& claim) const;
 
@@ -186,16 +169,12 @@ class Credentials : public Authenticator {
   Ledger& ledger_;
   std::string site_token_hash_;
 
-  // All six by id.
+  // All five by id.
   std::map<std::string, std::string> claimed_names_;
   std::map<std::string, Account> accounts_;
   std::map<std::string, Credential> credentials_;
   std::map<std::string, LocalTime> revoked_;  // with how long each must be remembered
-  std::map<std::string, Sightings> sightings_;
-  std::map<std::string, nlohmann::json> disputed_;  // entries whose date is in doubt
-
-  std::vector<std::pair<nlohmann::json, Duration>> new_disputes_;  // to be recorded for so long
-  std::vector<nlohmann::json> open_disputes_;  // recorded, and the age is not known
+  std::map<std::string, UtcTime> sighted_;    // as in Lifetime::apply_sighting
 
   std::uint64_t version_ = 0;
   LocalTime next_sweep_ = LocalTime::min();

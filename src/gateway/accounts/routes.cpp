@@ -126,8 +126,28 @@ std::optional<AccessRole> take_role(Fields& fields) {
 
 Json identity(const std::string& name, AccessRole role, const Credential* credential) {
   Json answer{{"name", name}, {"role", name_of(role)}};
-  if (credential != nullptr) answer["expires_utc_ms"] = milliseconds_of(credential->expires);
+  if (credential != nullptr)
+    answer["expires_utc_ms"] = milliseconds_of(credential->lifetime.expires());
   return answer;
+}
+
+// The caller may name the date. Otherwise it is counted from the gateways' clocks, if those agree.
+UtcTime take_expiry(Fields& fields, const WallClocks& clocks) {
+  const auto days = fields.integer("days", 1, most_token_days);
+  const auto date_ms = fields.integer<std::int64_t>("expires_utc_ms", 0, INT64_MAX);
+  if (date_ms && days) throw InputError("give days or expires_utc_ms, and not both");
+  if (date_ms) {
+    const UtcTime date{1ms * *date_ms};
+    if (clocks.earliest < date && date <= clocks.latest + (most_token_days + 1) * 24h) return date;
+    reject("expires_utc_ms",
+           fmt::format("must be within the next {} days; check your clock and the gateways'",
+                       most_token_days));
+  }
+  if (const std::optional<UtcTime> now = clocks.agreed())
+    return *now + days.value_or(usual_token_days) * 24h;
+  throw HttpError(HttpStatus::service_unavailable,
+                  "the gateways' clocks are over an hour apart, so a number of days names no date; "
+                  "set them, or give expires_utc_ms");
 }
 
 // A caller who had no answer will ask again, perhaps at a gateway that does not know of the first
@@ -368,7 +388,7 @@ void AccountRoutes::verify_password(const Call& call, const char* action,
 
 Credential AccountRoutes::session_of(const Call& call) const {
   const Credential* credential = credentials_.credential(call.caller.credential);
-  if (credential != nullptr && credential->is_session()) return *credential;
+  if (credential != nullptr && credential->is_session) return *credential;
   throw HttpError(HttpStatus::conflict, "this is for those who have logged in, not for a token");
 }
 
@@ -478,7 +498,8 @@ void AccountRoutes::add_token(const Call& call) {
   Fields fields = account_fields(call);
   const std::string name = take_name(fields);
   const AccessRole role = take_role(fields).value_or(caller.role);
-  const int days = fields.integer("days", 1, most_token_days).value_or(usual_token_days);
+  const WallClocks clocks = credentials_.wall_clocks();
+  const UtcTime expires = take_expiry(fields, clocks);
   const std::string secret = take_token_secret(call, fields);
   fields.expect_no_more();
   forbid_token(call, "make one");
@@ -498,19 +519,20 @@ void AccountRoutes::add_token(const Call& call) {
     answer["token"] = secret_text;
     change.finish(receipt, HttpStatus::created, answer);
   };
+  const Json after{{"role", name_of(role)},
+                   {"days", std::chrono::round<std::chrono::days>(expires - clocks.own).count()},
+                   {"expires_utc_ms", milliseconds_of(expires)}};
   AccountChange::begin(
-      call,
-      {.action = "token.add", .subject = name, .after = {{"role", name_of(role)}, {"days", days}}},
+      call, {.action = "token.add", .subject = name, .after = after},
       [=, this, owner = *credentials_.account_named(caller.name)](const AccountChange& change) {
         if (!change.is_still_allowed(credentials_)) return;
-        credentials_.add_token(owner, name, role, days * 24h, secret,
-                               std::bind_front(issued, change));
+        credentials_.add_token(owner, name, role, expires, secret, std::bind_front(issued, change));
       });
 }
 
 void AccountRoutes::revoke_token(const Call& call) {
   const Credential* token = credentials_.credential(call.path.at("id"));
-  if (token == nullptr || token->is_session() || !may_manage(call.caller, *token)) {
+  if (token == nullptr || token->is_session || !may_manage(call.caller, *token)) {
     call.require_all_saved();
     throw HttpError(HttpStatus::not_found, "you have no token with this id");
   }
@@ -542,7 +564,7 @@ Json AccountRoutes::json_of(const Credential& token) const {
           {"owner", owner.name},
           {"role", name_of(std::min(token.max_role, owner.role))},
           {"made_utc_ms", milliseconds_of(token.made)},
-          {"expires_utc_ms", milliseconds_of(token.expires)}};
+          {"expires_utc_ms", milliseconds_of(token.lifetime.expires())}};
 }
 
 }  // namespace tidal::gateway

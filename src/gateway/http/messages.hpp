@@ -59,9 +59,10 @@ constexpr std::string_view name_of(AccessRole role) {
 struct Caller {
   std::string name;  // empty if anonymous
   AccessRole role = AccessRole::none;
-  std::string credential;  // the id of the session or token; empty for the site token
-  std::string token_name;  // if the credential is an account's token
-  std::string account_id;  // only if another account may have had the same name
+  std::string credential;         // the id of the session or token; empty for the site token
+  std::string token_name;         // if the credential is an account's token
+  std::string account_id;         // only if another account may have had the same name
+  bool may_have_expired = false;  // the gateways' clocks cannot tell, so it may only restrain
 };
 
 using EventFrame = std::shared_ptr<const std::string>;

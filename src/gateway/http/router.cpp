@@ -134,6 +134,12 @@ void require_current(const Authenticator& authenticator) {
 
 void require_unrevoked(const Call& call) {
   if (!call.may_be_revoked) return;
+  if (call.caller.may_have_expired) {
+    throw HttpError(HttpStatus::service_unavailable,
+                    "the gateways' clocks cannot tell whether this token has expired, so it gives "
+                    "only stops, locks, lower limits and revocations; set the clocks, or make a "
+                    "new token");
+  }
   throw HttpError(HttpStatus::service_unavailable,
                   "this gateway may have missed a revocation, so it takes only stops, locks, lower "
                   "limits and revocations; try another, or if none is left see `tidal account "
@@ -290,7 +296,8 @@ void Router::serve_route(const Route& route, Call& call, Exchange& exchange) {
   decode(call.path);
   origins_.admit(request);
   authorize(call, exchange);
-  call.may_be_revoked = !call.caller.credential.empty() && authenticator_.may_lack_revocation();
+  call.may_be_revoked = call.caller.may_have_expired ||
+                        (!call.caller.credential.empty() && authenticator_.may_lack_revocation());
   if (!is_needed_to_stop(route)) require_unrevoked(call);
   call.query = query_of(request.target);
   if (route.method == "GET") return route.serve(call);

@@ -16,11 +16,12 @@ constexpr char description[] =  // NOLINT(*-avoid-c-arrays): the length comes wi
     ;
 
 LedgerSetup ledger_setup(const ApiSetup& api, Format format) {
-  if (!api.transport) return {.format = format};
+  if (!api.transport) return {.format = format, .boot = api.boot};
   return {.gateway = api.index,
           .gateways = static_cast<std::uint16_t>(api.schedule.gateways.size()),
           .transport = api.transport,
-          .format = format};
+          .format = format,
+          .boot = api.boot};
 }
 
 // The console is one page, built from console/, that holds its script, style and font. Its policy

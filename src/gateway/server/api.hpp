@@ -38,6 +38,7 @@ struct ApiSetup {
   SiteNames names;
   WebhookTransport post;  // if empty, the webhook sends nothing
   IsRunning is_running;
+  BootId boot = 0;                     // as in LedgerSetup
   Duration longest_disk_wait = 200ms;  // in real time, before it serves anything
 };
 

@@ -5,7 +5,9 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <cstdlib>
+#include <fstream>
 
+#include "core/base/hash.hpp"
 #include "core/link/delivery.hpp"
 #include "gateway/http/server.hpp"
 #include "gateway/modbus/server.hpp"
@@ -44,6 +46,18 @@ std::vector<NetworkAddresses> addresses_of_gateways(const Schedule& schedule) {
   return all;
 }
 
+// Names the clock that GatewayServer::now reads, or is 0 if the kernel does not say. A time
+// namespace shifts that clock, and so counts as another boot.
+BootId boot_of_this_machine() {
+  std::string boot;
+  std::string offsets;
+  if (!(std::ifstream{"/proc/sys/kernel/random/boot_id"} >> boot)) return 0;
+  std::getline(std::ifstream{"/proc/self/timens_offsets"}, offsets, '\0');
+  boot += offsets;
+  const auto hash = static_cast<std::uint64_t>(hash_bytes(std::as_bytes(std::span{boot})));
+  return static_cast<BootId>(hash >> (64 - exact_json_bits));
+}
+
 class GatewayServer : public EventLoop {
  public:
   GatewayServer(const os::GatewayArgs& args, const os::ChildContext& context)
@@ -62,7 +76,8 @@ class GatewayServer : public EventLoop {
              {args.index, args.schedule, args.token, args.data_folder, context.demo(),
               std::bind_front(&GatewayServer::ask_gateway, this), HashCost::full, args.names,
               std::bind_front(&GatewayServer::post_webhook, this),
-              [this](HostId host) { return prober_.is_running(host, os::true_now()); }}),
+              [this](HostId host) { return prober_.is_running(host, os::true_now()); },
+              boot_of_this_machine()}),
         transport_(io_, addresses_of_gateways(args.schedule), args.index, args.token,
                    std::bind_front(&Api::answer_gateway, &api_)),
         server_(

@@ -1,7 +1,6 @@
 #include "gateway/store/ledger.hpp"
 
 #include "gateway/http/fields.hpp"
-#include "gateway/store/old_entries.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -29,8 +28,9 @@ Ledger::Ledger(EventLoop& loop, LedgerSetup setup)
       persister_(loop, setup_.file, setup_.retention, std::bind_front(&Ledger::on_opened, this)) {}
 
 std::vector<LedgerPeer> Ledger::make_peers() {
-  const LedgerPeer::LocalSide local{setup_.gateway, loop_,  setup_.transport, own_log_,
-                                    persister_,     clock_, leaving_since_};
+  const LedgerPeer::LocalSide local{setup_.gateway, loop_,          setup_.transport,
+                                    own_log_,       persister_,     clock_,
+                                    steady_clocks_, leaving_since_, setup_.format};
   std::vector<LedgerPeer> peers;
   for (std::uint16_t gateway = 0; gateway < setup_.gateways; ++gateway) {
     if (gateway != setup_.gateway) peers.emplace_back(gateway, local);
@@ -167,8 +167,10 @@ std::string Ledger::answer(std::string_view message) {
   std::optional<LedgerPush> push = parsed<LedgerPush>(message);
   if (!push || !status_.is_ready()) return {};
   const auto sender = std::ranges::find(peers_, push->from, &LedgerPeer::gateway);
-  if (sender == peers_.end()) return {};
+  if (sender == peers_.end() || !sender->admit(push->format)) return {};
   if (!push->is_starting) sender->on_push(*push);
+  // A push may have waited through a pause. The replies that make us current have the readings too.
+  if (status_.is_current()) steady_clocks_.observe(push->steady_clocks);
 
   LedgerProgress progress{.is_current = status_.is_current(),
                           .is_behind = persister_.is_behind(),
@@ -180,13 +182,10 @@ std::string Ledger::answer(std::string_view message) {
                           .own_log = own_log_.id(),
                           .wants_more = push->is_leaving && wants_more_ && wants_more_(push->from),
                           .is_failing = persister_.is_failing(),
-                          .utc_ms = milliseconds_of(loop_.utc())};
+                          .utc_ms = milliseconds_of(loop_.utc()),
+                          .steady_clocks = steady_clocks_.readings()};
   for (LogSegment& segment : push->segments) {
     const LogId log = segment.log;
-    if (sender->progress().format < first_format) {  // a push names no format, and only replies do
-      for (LedgerRow& row : segment.rows)
-        row.body = in_present_form(row.kind, row.utc_ms, row.body);
-    }
     take(std::move(segment), push->is_unhurried ? setup_.commit_delay : 0ns);
     progress.held.by_log[log] = held_.of(log);
     progress.synced.by_log[log] = persister_.synced().of(log);
@@ -330,24 +329,10 @@ std::vector<std::uint16_t> Ledger::gaps() const {
   return gateways;
 }
 
-// Ticks keep the pace of the steady clock for as long as their writer runs.
-bool Ledger::is_new(LamportStamp stamp) const {
-  const auto wrote_it = [&](const auto& peer) { return peer.pushed_log() == stamp.log; };
-  return (stamp.log == own_log() || std::ranges::any_of(peers_, wrote_it)) &&
-         status_.is_current() && clock_.reading() - stamp.tick < usual_timeout / 1us;
-}
-
-// What is saved is on two gateways, so it is enough to keep up with all but one, unless another has
-// come back empty since that one was last heard. Of two gateways, both have it.
+// Of two gateways, both have what is saved. Of more, one that has restarted may have an old disk,
+// so it vouches for nothing until it has caught up with all the others.
 bool Ledger::may_lack_saved(Duration delay) const {
-  if (!may_be_left_out() || status_.holds_all_saved_by(loop_.now() - delay)) return false;
-  const auto came_back_empty = [](const LedgerPeer& peer) {
-    return peer.is_connected() && !peer.progress().is_unread && peer.progress().is_partial &&
-           peer.progress().opening_tick == 0;
-  };
-  const bool is_a_copy_lost =
-      (status_.is_partial() && opening_tick_ == 0) || std::ranges::any_of(peers_, came_back_empty);
-  return gaps().size() > (is_a_copy_lost ? 0 : 1);
+  return may_be_left_out() && !status_.holds_all_saved_by(loop_.now() - delay);
 }
 
 nlohmann::json Ledger::with_gaps_named(nlohmann::json list) const {

@@ -56,6 +56,7 @@ struct LedgerSetup {
   Format format = newest_format;  // of this gateway's build
   // How long an entry from another gateway may wait to share a commit, if nobody waits for it.
   Duration commit_delay{};
+  BootId boot = 0;  // of this machine; if 0, its steady clock counts as new with this ledger
 };
 
 class Ledger {
@@ -133,8 +134,7 @@ class Ledger {
   // The newest that that gateway's build speaks, as of its last reply.
   [[nodiscard]] Format format_of(std::uint16_t gateway) const;
 
-  // Whether a gateway that is running has just written it, whatever the wall clocks say.
-  [[nodiscard]] bool is_new(LamportStamp stamp) const;
+  [[nodiscard]] const SteadyClocks& steady_clocks() const { return steady_clocks_; }
 
   // The gateways that this one is not keeping up with.
   [[nodiscard]] std::vector<std::uint16_t> gaps() const;
@@ -218,6 +218,7 @@ class Ledger {
   std::int64_t opening_tick_ = 0;
   LocalLog own_log_{loop_.random_bits()};
   TickClock clock_{loop_};
+  SteadyClocks steady_clocks_{loop_, setup_.boot != 0 ? setup_.boot : own_log_.id()};
   std::size_t dropped_ = 0;
   VersionVector held_;
   // The ends of our earlier logs, until the entries before them are back.

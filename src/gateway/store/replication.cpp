@@ -32,6 +32,8 @@ void to_json(nlohmann::json& json, const LedgerPush& push) {
   if (push.is_starting) json["is_starting"] = true;
   if (push.is_unhurried) json["is_unhurried"] = true;
   if (push.is_leaving) json["is_leaving"] = true;
+  if (push.format != 0) json["format"] = push.format;
+  if (!push.steady_clocks.empty()) json["steady_clocks"] = push.steady_clocks;
 }
 
 void from_json(const nlohmann::json& json, LedgerPush& push) {
@@ -40,7 +42,9 @@ void from_json(const nlohmann::json& json, LedgerPush& push) {
           json.at("stretches"),
           json.value("is_starting", false),
           json.value("is_unhurried", false),
-          json.value("is_leaving", false)};
+          json.value("is_leaving", false),
+          json.value("format", Format{}),
+          json.value("steady_clocks", std::vector<SteadyReading>{})};
 }
 
 void to_json(nlohmann::json& json, const LedgerProgress& progress) {
@@ -57,6 +61,7 @@ void to_json(nlohmann::json& json, const LedgerProgress& progress) {
   if (progress.wants_more) json["wants_more"] = true;
   if (progress.is_failing) json["is_failing"] = true;
   if (progress.utc_ms != 0) json["utc_ms"] = progress.utc_ms;
+  if (!progress.steady_clocks.empty()) json["steady_clocks"] = progress.steady_clocks;
 }
 
 void from_json(const nlohmann::json& json, LedgerProgress& progress) {
@@ -72,7 +77,8 @@ void from_json(const nlohmann::json& json, LedgerProgress& progress) {
               json.value("own_log", LogId{}),
               json.value("wants_more", false),
               json.value("is_failing", false),
-              json.value("utc_ms", std::int64_t{})};
+              json.value("utc_ms", std::int64_t{}),
+              json.value("steady_clocks", std::vector<SteadyReading>{})};
 }
 
 void LedgerPeer::advance(bool awaits_sync, bool is_starting, bool is_unhurried) {
@@ -81,10 +87,12 @@ void LedgerPeer::advance(bool awaits_sync, bool is_starting, bool is_unhurried) 
   const bool is_anti_entropy = now >= next_round_ || backlog_;
   if (!is_anti_entropy && !is_connected_) return;
   LedgerPush push{local_.gateway, is_anti_entropy, {newest_entries()},
-                  is_starting,    is_unhurried,    local_.leaving_since.has_value()};
+                  is_starting,    is_unhurried,    local_.leaving_since.has_value(),
+                  local_.format};
   const bool polls = awaits_sync && now - poll_period >= asked_;
   if (!is_anti_entropy && !polls && push.segments.front().rows.empty()) return;
 
+  push.steady_clocks = local_.steady_clocks.readings();
   if (backlog_) push.segments.push_back(*std::exchange(backlog_, {}));
   if (is_anti_entropy) next_round_ = now + anti_entropy_period;
   is_awaiting_reply_ = true;
@@ -94,8 +102,17 @@ void LedgerPeer::advance(bool awaits_sync, bool is_starting, bool is_unhurried) 
                    std::bind_front(&LedgerPeer::on_reply, this, is_anti_entropy));
 }
 
+bool LedgerPeer::admit(Format format) {
+  if (format >= first_spoken_format) return true;
+  if (!std::exchange(has_logged_its_format_, true)) {
+    log_error("gateway " + std::to_string(gateway_) +
+              " runs a release that cannot serve beside this one; stop the whole site, install "
+              "this release everywhere, and start it");
+  }
+  return false;
+}
+
 void LedgerPeer::on_push(const LedgerPush& push) {
-  if (!push.segments.empty()) pushed_log_ = push.segments.front().log;
   if (std::exchange(is_leaving_, push.is_leaving) != push.is_leaving) ++partings_;
   if (!std::exchange(is_connected_, true)) start_anti_entropy();
 }
@@ -131,14 +148,7 @@ bool LedgerPeer::may_bring_more() const {
 
 void LedgerPeer::on_reply(bool was_anti_entropy, const std::string& reply) {
   std::optional<LedgerProgress> progress = parsed<LedgerProgress>(reply);
-  if (progress && progress->format < first_format) {
-    progress.reset();
-    if (!std::exchange(has_logged_its_format_, true)) {
-      log_error("gateway " + std::to_string(gateway_) +
-                " runs a release that cannot serve beside this one; stop the whole site, install "
-                "this release everywhere, and start it");
-    }
-  }
+  if (progress && !admit(progress->format)) progress.reset();
   is_awaiting_reply_ = false;
   is_connected_ = progress.has_value();
   if (was_anti_entropy) last_round_ = asked_;
@@ -150,6 +160,9 @@ void LedgerPeer::on_reply(bool was_anti_entropy, const std::string& reply) {
   }
   local_.clock.observe(progress->tick);
   replied_at_ = local_.loop.now();
+  // A reply that has waited through a pause of this gateway has readings that are too low.
+  if (replied_at_ <= asked_ + 2 * peer_timeout)
+    local_.steady_clocks.observe(progress->steady_clocks);
   if (progress_.is_unread && !progress->is_unread) mark_stale();
   if (was_anti_entropy) {
     last_answered_round_ = asked_;

@@ -16,6 +16,7 @@
 #include "core/base/time.hpp"
 #include "gateway/store/log.hpp"
 #include "gateway/store/persister.hpp"
+#include "gateway/store/steady_clocks.hpp"
 #include "gateway/store/tick_clock.hpp"
 
 namespace tidal::gateway {
@@ -34,6 +35,8 @@ struct LedgerPush {
   bool is_starting = false;   // the sender is opening its file, and answers no push until then
   bool is_unhurried = false;  // nobody waits for the receiver's disk
   bool is_leaving = false;    // the sender is shutting down
+  Format format = 0;          // the newest that the sender's build speaks
+  std::vector<SteadyReading> steady_clocks;
 };
 
 struct LedgerProgress {
@@ -50,6 +53,7 @@ struct LedgerProgress {
   bool wants_more = false;  // it is still copying other records from a gateway that is leaving
   bool is_failing = false;  // its disk, so it is no use waiting for that
   std::int64_t utc_ms = 0;  // by its wall clock
+  std::vector<SteadyReading> steady_clocks;
 };
 
 void to_json(nlohmann::json& json, const LedgerPush& push);
@@ -67,7 +71,9 @@ class LedgerPeer {
     const LocalLog& own_log;
     LedgerPersister& persister;
     TickClock& clock;
+    SteadyClocks& steady_clocks;
     const std::optional<LocalTime>& leaving_since;
+    Format format;
   };
 
   LedgerPeer(std::uint16_t gateway, LocalSide local) : gateway_(gateway), local_(local) {}
@@ -77,6 +83,9 @@ class LedgerPeer {
   void advance(bool awaits_sync, bool is_starting, bool is_unhurried);
 
   void start_anti_entropy() { next_round_ = local_.loop.now(); }
+
+  // False if a build with this newest format cannot serve beside ours, which is logged once.
+  bool admit(Format format);
 
   // The peer has pushed to us, so it is up.
   void on_push(const LedgerPush& push);
@@ -91,7 +100,6 @@ class LedgerPeer {
   [[nodiscard]] bool is_connected() const { return is_connected_; }
   [[nodiscard]] bool has_replied() const { return progress_.own_log != 0; }
   [[nodiscard]] const LedgerProgress& progress() const { return progress_; }
-  [[nodiscard]] LogId pushed_log() const { return pushed_log_; }  // its own, as of its last push
   [[nodiscard]] LocalTime entries_sent_at() const { return entries_sent_at_; }
   [[nodiscard]] bool is_leaving() const { return is_leaving_; }  // or has left, in order
   [[nodiscard]] std::optional<UtcTime> utc() const;  // by its wall clock, if it is connected
@@ -136,7 +144,6 @@ class LedgerPeer {
   bool is_leaving_ = false;
   std::uint64_t partings_ = 1;
   LedgerProgress progress_;
-  LogId pushed_log_ = 0;
 
   bool is_awaiting_reply_ = false;
   LocalTime asked_ = LocalTime::min();  // when the last push was sent

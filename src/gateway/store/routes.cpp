@@ -21,7 +21,7 @@ constexpr std::string_view accounts_name = "accounts";
 constexpr std::string_view audit_name = "audit";
 constexpr std::string_view keys_name = "idempotency";
 
-// A gateway whose wall clock is far ahead refuses every token, so somebody will have fixed it in a
+// A wall clock that is far ahead puts every token in doubt, so somebody will have fixed it in a
 // week.
 constexpr Retention accounts_retention{.grace = 7 * 24h};
 

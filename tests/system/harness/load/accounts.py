@@ -89,7 +89,7 @@ class AccountClients(ClientProcess):
             case 0:
                 self._end([session], f"logout {name}", "/session", None, "DELETE", session["token"])
             case 1:
-                self._end([session], change, path, {"password": PASSWORD.upper()}, "PATCH")
+                self._end([session, token], change, path, {"password": PASSWORD.upper()}, "PATCH")
             case 2:
                 self._end([session, token], change, path, {"role": "viewer"}, "PATCH")
             case 3:

@@ -1,6 +1,4 @@
-// What the ledger's entries of formats 2 to 11 are today. src/migration converts files and backups
-// with this. A running ledger needs it too, since a gateway that was left on such a format still
-// pushes its entries.
+// What the entries that formats 2 to 11 wrote in a ledger are today, in files and in backups.
 #pragma once
 
 #include <algorithm>
@@ -9,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-namespace tidal::gateway {
+namespace tidal::migration {
 
 // Format 10 ranked orders by their stamps alone, as equal ordinals still do.
 inline void upgrade_export_order(nlohmann::json& order) {
@@ -54,4 +52,4 @@ inline std::string in_present_form(std::string_view kind, std::int64_t utc_ms,
   return body;
 }
 
-}  // namespace tidal::gateway
+}  // namespace tidal::migration
