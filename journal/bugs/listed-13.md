@@ -12,6 +12,8 @@
 
 What remains: cycles repeat if the gateways' disks are lost too, or if the only gateway that has one stays away while another answers or the unit starts from old disks. No fix is possible for the first, since no bit is left that differs from a new site's. For the second, the unit could only wait for every gateway. But an engineer leaves a dead one out by a confirmation, which takes a running unit, so the turbine could then never start. P1 has always had the condition that the turbine or its replicas keep their disks.
 
+**Second reading:** The argument holds. The disabled test empties every disk, and a site that is new must start somewhere. A random first cycle would only make a repeat unlikely, and would put the units' cycles apart. For the second case, `Recollections::wait` gives a silent gateway one second. To wait longer would block for good, as a confirmation needs a running unit. Meanwhile the turbine is held, since that gateway has not vouched, so a repeated number drives nothing unasked. It is [an assumption](../../docs/promises.md#p1-one-command-a-cycle) of P1.
+
 **Test:** `AUnit.DISABLED_CommandsNoCycleAgainThoughEveryDiskIsLost`. `AUnit.CommandsNoCycleAgainIfOnlyAGatewayKeepsItsDisk` guards the rest.
 
 **Cost:** A gateway saves its witness's notes every half hour.

@@ -14,6 +14,8 @@ Take a second site, where that unit and its plant were switched off when the cop
 
 Only a copy of each lock outside these machines would tell them apart, which is a new capability. P3 and P8 assume that one copy survives, so no promise is broken.
 
+**Second reading:** If every disk of the site goes back, the argument holds. In the case, though, another unit keeps a later order, and there it proves less than it says. It shows that no rule can hold *only* the unit that went back. A rule could hold every unit that cold-starts once the gateways are all seen to have gone back, and an engineer would then check the permits. That gives up P16 after a restore of the gateways, and needs each unit to store how far the gateways had come. It is no simple fix, so this stays [an assumption](../../docs/promises.md#disks-that-all-go-back).
+
 **Test:** `tests/open_bugs/cluster/old_disks_at_a_unit_and_all_gateways_lose_a_lock.py`.
 
 **Cost:** none

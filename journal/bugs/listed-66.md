@@ -12,6 +12,8 @@
 
 What remains breaks no promise. A lock that is lost within that half second, or while the turbine's disk fails too, was on no disk of the unit and was never answered `saved`, and L1 and P8 begin with that answer. To hold the turbine for it breaks P16, as no disk went back, and to retake it unasked breaks L2. A seventh holder leaves the turbine locked under `unknown:displaced`, which only an engineer removes. L5 says so, and any bound on the holders has that case.
 
+**Second reading:** The argument holds. In the disabled test no disk has the lock when the power fails, and its caller got no answer. `has_turbine_saved_locks` witnesses a lock after 50 cycles at the turbine, and `saved` waits for a witness, so no acknowledged lock is in the gap. The displaced holder's turbine stays locked. Both are [an assumption](../../docs/promises.md#p8-a-locked-turbine-stays-stopped) of P8.
+
 **Test:** `AColdStart.DISABLED_ThatLacksALockWhichWasListedForAMomentGetsItBack` shows the remainder. `AColdStart.ThatLacksALockWhichWasListedButNeverSavedGetsItBack` guards the rest.
 
 **Cost:** A turbine's disk that has just begun to fail counts as one that went back, if no host has saved the lock either.

@@ -10,6 +10,8 @@
 
 **Fix:** None is possible in the unit. The loss that remains in the model needs no move: an order is on two disks, one is emptied, and an engineer forces a start without the other. No disk that takes part has the order, and the promises except a setpoint that an engineer so overrides. But the loss does not pass unnoticed. `saved` is answered only once a gateway has a copy, that gateway objects to any generation which does not descend from it, whatever its hosts, and the turbine stays held until a confirmation retakes the order.
 
+**Second reading:** The argument holds, with one correction. The test forces the unit directly, but `tidal force-cold-start` also confirms (`Confirmations::on_forced_cold_start`). So no second command is needed: the force itself retakes the witnessed locks, stop, lower limits, law and parameters, and the turbine is held until it has. What stays lost is a start or a higher limit, or any order whose only witness the engineer leaves out by name. That is now [an assumption](../../docs/promises.md#what-is-not-promised).
+
 **Test:** `AUnit.DISABLED_KeepsASavedOrderThroughAForceAndAnEmptiedDisk`. `AUnit.HoldsItsTurbineIfAForceAndAnEmptiedDiskHaveLostASavedOrder` shows that a gateway notices.
 
 **Cost:** none
