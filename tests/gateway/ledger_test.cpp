@@ -957,7 +957,7 @@ TEST_F(BareLedgers, TakeNoGatewayOfAnEarlierFormatForAPeer) {
   ledgers[1].emplace(loop, LedgerSetup{.gateway = 1,
                                        .gateways = 2,
                                        .transport = [](auto...) {},
-                                       .format = first_spoken_format - 1});
+                                       .format = oldest_format - 1});
   pass(1s);
   EXPECT_FALSE(ledger.is_connected(1));
 }

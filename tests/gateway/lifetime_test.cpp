@@ -81,17 +81,24 @@ class RandomClocks : public testing::WithParamInterface<std::tuple<std::uint16_t
         return;
       case 1: return set_clocks(0h);
       case 2: kill(gateway); return start(gateway);
-      case 3: power_off(gateway); return start(gateway);
+      case 3:
+        if (gateways() == 1) lose_sessions();
+        power_off(gateway);
+        return start(gateway);
       case 4:
-        for (Granted& one : granted) one.is_lost = one.is_session;
+        lose_sessions();
         return black_out(draw_span());
       default: return leap(draw_span());
     }
   }
 
+  void lose_sessions() {
+    for (Granted& one : granted) one.is_lost = one.is_session;
+  }
+
   void grant() {
     const int gateway = draw(gateways());
-    granted.push_back({log_in(gateway, "eve"), true_time() + session_lifetime, true});
+    granted.push_back({log_in(gateway, "eve"), true_time() + 12h, true});
     const UtcTime date = true_time() + 24h;
     const Answered made = draw(2) == 0 ? token_until(date, gateway) : token_for(1, gateway);
     if (made.status == 503 && !are_all_right()) return;

@@ -103,7 +103,7 @@ void LedgerPeer::advance(bool awaits_sync, bool is_starting, bool is_unhurried) 
 }
 
 bool LedgerPeer::admit(Format format) {
-  if (format >= first_spoken_format) return true;
+  if (format >= oldest_format) return true;
   if (!std::exchange(has_logged_its_format_, true)) {
     log_error("gateway " + std::to_string(gateway_) +
               " runs a release that cannot serve beside this one; stop the whole site, install "
