@@ -88,10 +88,11 @@ async def a_token_has_no_more_than_its_owner(t):
 async def a_new_password_ends_the_other_sessions(t):
     login = {"name": "ada", "password": PASSWORD}
     own, other = await t.user("ada", "engineer"), (await t.must("/session", login))["token"]
+    token = (await t.must("/tokens", {"name": "scada"}, token=own))["token"]
     old = await t.snapshot()
     await t.must("/session/password", {"password": PASSWORD, "new_password": "the ebb after midnight"}, token=own)
     await t.shake(GATEWAYS, old)
-    await demand_ended(t, other)
+    await demand_ended(t, other, token)
     for gateway in (0, 1):
         t.demand((use := await t.call("/session", gateway=gateway, token=own))["status"] == 200, told(use))
         t.demand((again := await t.call("/session", login, gateway))["status"] == 401, told(again))
