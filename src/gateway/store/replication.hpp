@@ -100,7 +100,6 @@ class LedgerPeer {
   [[nodiscard]] bool is_connected() const { return is_connected_; }
   [[nodiscard]] bool has_replied() const { return progress_.own_log != 0; }
   [[nodiscard]] const LedgerProgress& progress() const { return progress_; }
-  [[nodiscard]] LocalTime entries_sent_at() const { return entries_sent_at_; }
   [[nodiscard]] bool is_leaving() const { return is_leaving_; }  // or has left, in order
   [[nodiscard]] std::optional<UtcTime> utc() const;  // by its wall clock, if it is connected
   // When the last round that it answered was sent.
@@ -148,7 +147,6 @@ class LedgerPeer {
   bool is_awaiting_reply_ = false;
   LocalTime asked_ = LocalTime::min();  // when the last push was sent
   LocalTime replied_at_;
-  LocalTime entries_sent_at_ = LocalTime::min();
 
   LocalTime next_round_ = LocalTime::min();
   // When the last finished round was sent, answered or not.
