@@ -103,7 +103,7 @@ cat run/gaps.csv
 python3 -m judge.verdict run --forbid-stops
 
 step "Lose every disk, and restore the backup"
-ansible tidal --become -m shell -a 'systemctl stop "tidal-*.service" && rm -r /var/lib/tidal/*' >/dev/null
+ansible tidal --become -m shell -a 'systemctl stop "tidal-*.service" && find /var/lib/tidal -mindepth 1 -maxdepth 1 ! -name initialized -exec rm -r {} +' >/dev/null
 play deploy.yml -e package=/srv/tidal.deb
 for host in 0 1 2 3; do tidal wait $host --dir site; done
 tidal restore site.backup --setpoints --ledgers --dir site

@@ -10,6 +10,6 @@
 
 **Fix:** Only a disk that covers the first one counts, and only if it has saved data. One that is unmounted or fails is merely lost, and the service runs on.
 
-**Test:** The trial `disks_that_are_mounted_late_keep_what_they_have`.
+**Test:** The trial `disks_that_drop_out_in_service_are_failing_and_never_empty`.
 
 **Cost:** none

@@ -58,27 +58,6 @@ bool is_file_at(const std::filesystem::path& path, const Descriptor& file) {
          named.st_dev == opened.st_dev && named.st_ino == opened.st_ino;
 }
 
-// The mount that has this file, or would have it. None if its disk fails.
-std::optional<std::uint64_t> mount_of(const std::filesystem::path& path) {
-  struct statx found {};
-  std::filesystem::path each = absolute(path);
-  while (::statx(AT_FDCWD, each.c_str(), 0, STATX_MNT_ID, &found) != 0) {
-    if (errno != ENOENT || !each.has_relative_path()) return std::nullopt;
-    each = each.parent_path();
-  }
-  return found.stx_mnt_id;
-}
-
-// Each line of that table begins with a mount's id.
-bool is_mounted(std::uint64_t mount) {
-  const Descriptor file{::open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC)};
-  std::string table = "\n";
-  std::array<char, 4096> block{};
-  for (ssize_t count = 0; (count = ::read(file.number(), block.data(), block.size())) > 0;)
-    table.append(block.data(), static_cast<std::size_t>(count));
-  return table.find('\n' + std::to_string(mount) + ' ') != std::string::npos;
-}
-
 bool write_all(const Descriptor& file, std::size_t offset, Bytes bytes) {
   return ::pwrite(file.number(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) ==
          std::ssize(bytes);
@@ -190,15 +169,20 @@ bool sync_file_and_path(const std::filesystem::path& file) {
   return is_synced || errno == EROFS || errno == EINVAL;
 }
 
-LateMountWatch::LateMountWatch(std::filesystem::path file)
-    : file_(std::move(file)), mount_(mount_of(file_)) {}
+bool is_initialized(const std::filesystem::path& data) {
+  return ::access((data / markers_folder_name).c_str(), F_OK) == 0;
+}
 
-bool LateMountWatch::has_another_file() {
-  const std::optional<std::uint64_t> present = mount_of(file_);
-  if (!present || !mount_ || present == mount_ || !is_mounted(*mount_)) return false;
-  if (::access(file_.c_str(), F_OK) == 0) return true;
-  mount_ = present;  // an empty disk has nothing to lose
-  return false;
+bool make_process_folder(const std::filesystem::path& folder) {
+  return ::access(folder.c_str(), F_OK) == 0 ||
+         (is_initialized(folder.parent_path()) &&
+          (::mkdir(folder.c_str(), 0777) == 0 || errno == EEXIST));
+}
+
+Descriptor lock_process_folder(const std::filesystem::path& folder) {
+  if (make_process_folder(folder)) return lock_folder(folder);
+  throw std::system_error(errno, std::generic_category(),
+                          folder.string() + " cannot be used; mount or mend its disk");
 }
 
 Descriptor lock_folder(const std::filesystem::path& folder) {
@@ -231,12 +215,15 @@ void require_readable(const std::filesystem::path& folder,
 DiskFile::DiskFile(std::filesystem::path path, std::size_t size, FaultControls* controls)
     : path_(std::move(path)), size_(size), controls_(controls) {}
 
-// A link that leads nowhere is no missing file: its disk may be yet to be mounted.
+// A link that leads nowhere is no missing file, since its disk may be yet to be mounted. Nor is a
+// file whose folder has gone with its disk.
 bool DiskFile::read(std::size_t offset, std::span<std::byte> bytes) {
   std::ranges::fill(bytes, std::byte{});
   if (!file_.is_open()) {
     if (struct stat name{}; ::lstat(path_.c_str(), &name) != 0) {
-      return errno == ENOENT || errno == ENOTDIR;
+      const std::filesystem::path folder = path_.parent_path();
+      return errno == ENOENT &&
+             (::access(folder.c_str(), F_OK) == 0 || is_initialized(folder.parent_path()));
     }
     file_ = Descriptor{::open(path_.c_str(), O_RDONLY | O_CLOEXEC)};
     if (!file_.is_open()) return false;
@@ -276,10 +263,8 @@ bool DiskFile::sync() {
 // process repeats it.
 bool DiskFile::prepare() {
   if (prepared_) return true;
-  // A disk that is mounted late has a value that this process has not read.
-  if (mounts_.has_another_file()) return false;
   const std::filesystem::path folder = path_.parent_path();
-  ::mkdir(folder.c_str(), 0777);
+  if (!make_process_folder(folder)) return false;
   file_ = Descriptor{::open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)};
   if (!file_.is_open()) return false;
   const auto end = static_cast<std::size_t>(::lseek(file_.number(), 0, SEEK_END));

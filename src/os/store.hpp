@@ -122,17 +122,18 @@ bool sync_folder_and_path(const std::filesystem::path& folder);
 // file system that takes no writes, needs no sync.
 bool sync_file_and_path(const std::filesystem::path& file);
 
-// Notices a disk that is mounted over a file's folder, and has a file of that name. A disk that is
-// unmounted or fails is only lost, and does not count.
-class LateMountWatch {
- public:
-  explicit LateMountWatch(std::filesystem::path file);
-  bool has_another_file();
+// A machine's data folder has this folder in it only on a disk that somebody has initialized, and
+// never beneath a disk that is not mounted. See site/supervisor/data_folder.hpp.
+inline constexpr const char* markers_folder_name = "initialized";
+bool is_initialized(const std::filesystem::path& data);
 
- private:
-  std::filesystem::path file_;
-  std::optional<std::uint64_t> mount_;
-};
+// Each process has a folder inside the data folder. If that is missing, this makes it, but only on
+// an initialized disk. So a disk that is unmounted in service is a failing disk, and never an empty
+// one. Returns whether the folder is there now, and otherwise sets errno.
+bool make_process_folder(const std::filesystem::path& folder);
+
+// Makes and locks it. Throws std::system_error while its disk is away, and else as `lock_folder`.
+Descriptor lock_process_folder(const std::filesystem::path& folder);
 
 // Creates a folder if necessary, and locks it until the descriptor is closed. Throws InputError if
 // another process holds the lock, or if the folder is not writable.
@@ -166,7 +167,6 @@ class DiskFile final : public File {
   std::size_t size_;
   FaultControls* controls_;
   Descriptor file_;
-  LateMountWatch mounts_{path_};
   bool prepared_ = false;
 };
 

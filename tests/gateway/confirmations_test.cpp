@@ -763,6 +763,7 @@ TEST(AWitnessFile, KeepsEveryTurbineOfALargeFarm) {
   WitnessEntries entries(600);
   entries[0].seal.top = {3};
   entries[599].added.push_back(LockId{7});
+  std::filesystem::create_directory(folder / "gateway");
   WitnessFile file{folder / "gateway"};
   ASSERT_THAT(file.load(), IsEmpty());
   ASSERT_TRUE(file.save(entries));

@@ -231,11 +231,29 @@ TEST(DiskFile, IsMadeAtItsFullSizeByTheFirstSave) {
 
 TEST(DiskFile, SavesFailWhileTheDiskIsGoneAndWorkOnceItIsBack) {
   const ScratchFolder folder;
-  DiskFile file{folder / "disk" / "data" / "store", Numbers::file_bytes()};
+  const std::filesystem::path data = folder / "data";
+  std::filesystem::create_directories(data / markers_folder_name);
+  DiskFile file{data / "replica" / "store", Numbers::file_bytes()};
   Numbers store{file};
+  std::filesystem::rename(data, folder / "unmounted");
   EXPECT_FALSE(save(store, 1));
-  std::filesystem::create_directory(folder / "disk");
+  std::filesystem::create_directory(data);
+  EXPECT_FALSE(save(store, 1));
+  EXPECT_TRUE(is_empty(data));
+  std::filesystem::rename(folder / "unmounted", data);
   EXPECT_TRUE(save(store, 2));
+}
+
+TEST(DiskFile, IsUnreadableAndNotEmptyInAFolderThatNobodyInitialized) {
+  const ScratchFolder data;
+  const auto error = [&] {
+    DiskFile file{data / "replica" / "store", Numbers::file_bytes()};
+    return Numbers{file}.read_error();
+  };
+  EXPECT_EQ(error(), ENOENT);
+  EXPECT_THROW(lock_process_folder(data / "replica"), std::system_error);
+  std::filesystem::create_directory(data / markers_folder_name);
+  EXPECT_EQ(error(), std::nullopt);
 }
 
 TEST(LockFolder, AdmitsOneHolderAtATime) {
@@ -278,6 +296,7 @@ TEST(DiskFile, CallsNothingSavedThatACopyPutInItsPlaceWouldOutrank) {
 
 TEST(AReplicasStore, CountsAsEmptyAndIsKeptIfItIsAnotherSitesOrTurbines) {
   const ScratchFolder folder;
+  std::filesystem::create_directory(folder / "data");
   DiskFile file{folder / "data" / store_file_name, StoreOf<DiskState>::file_bytes()};
   StoreOf<DiskState> store{file};
   const DiskState saved{.owner = StoreOwner{7, 3}};

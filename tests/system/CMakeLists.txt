@@ -58,7 +58,7 @@ script_test(system.CommandsExitWith0OnlyAtTheirEndState SIDE_BY_SIDE python3 tri
             a_restore_does_not_take_an_older_backups_export_limit_for_a_later_one
             a_logout_ends_the_session_at_gateways_that_are_apart
             a_growth_waits_for_an_undrain_but_not_for_a_restart)
-script_test(system.BackupsAndLateDisksLoseNothing SIDE_BY_SIDE python3 trials_test.py
+script_test(system.BackupsLoseNothing SIDE_BY_SIDE python3 trials_test.py
             a_backup_has_what_either_of_two_parted_gateways_has_saved
             a_restore_gives_an_account_that_was_made_again_its_tokens
             a_restore_that_cannot_switch_the_law_runs_no_turbine_on_reset_parameters
@@ -68,8 +68,10 @@ script_test(system.BackupsAndLateDisksLoseNothing SIDE_BY_SIDE python3 trials_te
             a_restore_undoes_no_law_beside_a_turbine_that_was_never_heard
             a_restore_undoes_no_law_or_parameter_that_is_set_while_it_runs
             a_restore_undoes_its_own_stop_whatever_limits_are_set_meanwhile
-            no_library_counts_as_unused_while_a_turbine_is_held
-            disks_that_are_mounted_late_keep_what_they_have)
+            no_library_counts_as_unused_while_a_turbine_is_held)
+script_test(system.NoServiceUsesTheFolderBeneathItsDisk SIDE_BY_SIDE python3 trials_test.py
+            disks_that_are_mounted_late_in_any_order_keep_every_order
+            disks_that_drop_out_in_service_are_failing_and_never_empty)
 script_test(system.AStageUndoesNothingAndCanBeFinished SIDE_BY_SIDE python3 trials_test.py
             a_repeated_growth_starts_no_turbine_whose_unit_has_lost_its_stop
             a_retirement_keeps_an_edit_and_goes_on_once_the_unit_has_ended

@@ -33,7 +33,7 @@ std::vector<CommandGroup> command_groups() {
        {"hosts", "drain", "wait", "undrain", "hand-back", "upgrade", "raise-format", "grow",
         "retire", "backup", "restore"}},
       {"Set up a site",
-       {"plan", "init", "keys", "doctor", "host", "opcua", "webhook", "completion"}},
+       {"plan", "init", "init-disk", "keys", "doctor", "host", "opcua", "webhook", "completion"}},
       {"Try it, and test it",
        {"up", "demo", "drill", "sim", "campaign", "sweep", "check", "export"}},
   };

@@ -1,5 +1,5 @@
 // `tidal host` runs one machine's share of a site around the clock, usually under systemd. It takes
-// a new config and keyring on SIGHUP.
+// a new config and keyring on SIGHUP. `tidal init-disk` lets it start on a new disk.
 #include <fmt/format.h>
 #include <netinet/in.h>
 
@@ -19,6 +19,7 @@
 #include "site/keys.hpp"
 #include "site/peer_probe.hpp"
 #include "site/secrets.hpp"
+#include "site/supervisor/data_folder.hpp"
 #include "site/supervisor/supervisor.hpp"
 
 namespace tidal {
@@ -58,9 +59,49 @@ LaunchPlan launch_for(const ShareOptions& options, const SiteConfig& site) {
   launch.data = site.files.data;
   launch.run = site.files.data;
   launch.laws = options.config.parent_path() / law::laws_folder_name;
-  migration::migrate_machine(launch.data);
+  launch.initializes_data = false;
   return launch;
 }
+
+std::string init_disk_command(const ShareOptions& options) {
+  std::string text = fmt::format("tidal init-disk --config {}", options.config.string());
+  const auto add = [&](const char* flag, const std::vector<std::uint16_t>& numbers) {
+    if (!numbers.empty()) text += fmt::format(" {} {}", flag, fmt::join(numbers, " "));
+  };
+  add("--host", options.share.hosts);
+  add("--plant", options.share.plants);
+  add("--gateway", options.share.gateways);
+  return text;
+}
+
+// Returns false after SIGINT or SIGTERM. It does not exit meanwhile, because systemd would not
+// start it again after a status of 2, and would fill the log after any other.
+bool await_disk(const ShareOptions& options, const LaunchPlan& launch) {
+  const std::string why = fmt::format(
+      "Waiting, because {} is not this machine's disk. Mount the disk there. Only if it is mounted, "
+      "and is new or emptied, run: {}",
+      launch.data.string(), init_disk_command(options));
+  log_line(why);
+  os::notify_service_manager("STATUS=" + why);
+  while (awaits_its_disk(launch)) {
+    if (os::termination_requested()) return false;
+    os::sleep_until(os::true_now() + service_poll_period);
+  }
+  os::notify_service_manager("STATUS=");
+  return true;
+}
+
+// The files are read here, and again after any wait, since a deployment may have replaced them.
+struct StartingShare {
+  explicit StartingShare(const ShareOptions& options)
+      : config_text(read_text_file(options.config)),
+        site(parse_config(config_text, options.config)),
+        launch(launch_for(options, site)) {}
+
+  std::string config_text;
+  SiteConfig site;
+  LaunchPlan launch;
+};
 
 // These are read only at the start. A site's first id is let through, and waits for the machine's
 // next start, or a plant would have to be restarted for it.
@@ -76,11 +117,11 @@ void require_same_files(const SiteFiles& now, const SiteFiles& next) {
 
 class RunningShare {
  public:
-  explicit RunningShare(const ShareOptions& options)
-      : config_file_(options.config),
-        config_text_(read_text_file(config_file_)),
-        first_site_(parse_config(config_text_, config_file_)),
-        launch_(launch_for(options, first_site_)) {
+  RunningShare(std::filesystem::path config_file, StartingShare start)
+      : config_file_(std::move(config_file)),
+        config_text_(std::move(start.config_text)),
+        first_site_(std::move(start.site)),
+        launch_(std::move(start.launch)) {
     publish();
     if (!sync_files(first_site_.files)) {
       log_line("The config and keys cannot be synced, so a power cut may undo changes to them.");
@@ -101,7 +142,6 @@ class RunningShare {
         check_peers();
       }
       if (supervisor_.any_refused_to_start()) return false;
-      require_same_disk();
       if (!std::exchange(announced, true)) {
         const std::size_t count = supervisor_.processes().size();
         log_line(fmt::format("Running {} process{}{}.", count, count == 1 ? "" : "es",
@@ -129,16 +169,6 @@ class RunningShare {
     return sync(config_file_) && sync(files.keyring) &&
            (launch_.share.gateways.empty() ||
             (sync(files.gateway_token) && sync(files.certificate)));
-  }
-
-  // To restart at once would not do: its replicas would join any that run on empty folders too.
-  void require_same_disk() {
-    if (!mounts_.has_another_file()) return;
-    std::ignore = supervisor_.stop();
-    throw InputError(fmt::format(
-        "a disk was mounted on {} after this had started without it, and is untouched; mount the "
-        "disks of all other machines too, and then start this again",
-        launch_.data.string()));
   }
 
   void check_peers() {
@@ -235,7 +265,7 @@ class RunningShare {
       for (const TurbineId turbine : launch_.schedule.config.retired_turbines) {
         info.retired_turbines[turbine] = os::true_now();
       }
-      write_run_info(launch_.run, info);
+      if (os::is_initialized(launch_.data)) write_run_info(launch_.run, info);
     } catch (const InputError& error) {
       log_line(error.what());  // a full disk must stop no turbine
     }
@@ -244,7 +274,6 @@ class RunningShare {
   std::filesystem::path config_file_;
   std::string config_text_;
   SiteConfig first_site_;
-  os::LateMountWatch mounts_{first_site_.files.data / "run.json"};
   LaunchPlan launch_;
   Supervisor supervisor_{launch_};
   std::optional<ProbeResponder> responder_;
@@ -255,30 +284,69 @@ class RunningShare {
 // A machine may boot before its network is up, and a service that exits with 2 is not started
 // again.
 bool run_share(const ShareOptions& options) try {
-  return RunningShare{options}.run();
+  StartingShare start{options};
+  while (awaits_its_disk(start.launch)) {
+    if (!await_disk(options, start.launch)) return true;
+    start = StartingShare{options};
+  }
+  mark_own_disk(start.launch);
+  migration::migrate_machine(start.launch.data);
+  return RunningShare{options.config, std::move(start)}.run();
 } catch (const os::AddressMissing& error) {
   throw std::runtime_error(error.what());
+}
+
+void add_share_options(CLI::App& command, ShareOptions& options) {
+  command.add_option("--config", options.config, "The array's TOML file")
+      ->type_name("FILE")
+      ->required();
+  auto* parts = command.add_option_group("Share");
+  add_selection_option(*parts, "--host", "HOSTS", options.hosts, "The controllers of these")
+      ->allow_extra_args();
+  parts->add_option("--plant", options.share.plants,
+                    "These plants, simulated or real, counting from 0");
+  parts->add_option("--gateway", options.share.gateways, "These gateways, counting from 0");
+  parts->require_option();
+}
+
+void init_disk(ShareOptions& options) {
+  refuse_pipe(options.config);
+  const SiteConfig site = read_config(options.config);
+  options.share.hosts = options.hosts.among(hosts_of(site));
+  const LaunchPlan launch{.schedule = plan(site.array),
+                          .share = options.share,
+                          .data = site.files.data,
+                          .site_id = site.files.site_id};
+  require_in_config(launch.share, launch.schedule.config);
+  initialize_data_folder(launch);
+  fmt::print("{} is initialized, and this machine's services may start on it.\n",
+             launch.data.string());
+}
+
+void add_init_disk_command(CLI::App& app) {
+  auto options = std::make_shared<ShareOptions>();
+  auto* command = app.add_subcommand("init-disk", "Let this machine start on a new or emptied disk");
+  add_share_options(*command, *options);
+  command->footer(
+      "Example: tidal init-disk --config /etc/tidal/array.toml --host 7\n\n"
+      "Run it once, on the machine, with the disk mounted at the config's `data`. It erases "
+      "nothing. Never run it at boot, or because a disk is late: the machine would start on the "
+      "empty folder beneath, without what it has saved.");
+  command->callback([options] { init_disk(*options); });
 }
 
 }  // namespace
 
 void add_host_command(CLI::App& app) {
+  add_init_disk_command(app);
   auto options = std::make_shared<ShareOptions>();
   auto* command = app.add_subcommand("host", "Run this machine's share of a site, until Ctrl-C");
-  command->add_option("--config", options->config, "The array's TOML file")
-      ->type_name("FILE")
-      ->required();
+  add_share_options(*command, *options);
   command->add_flag("--require-real-time", options->require_real_time,
                     "Refuse to start without the right to real-time priority");
-  auto* parts = command->add_option_group("Share");
-  add_selection_option(*parts, "--host", "HOSTS", options->hosts, "The controllers of these")
-      ->allow_extra_args();
-  parts->add_option("--plant", options->share.plants,
-                    "These plants, simulated or real, counting from 0");
-  parts->add_option("--gateway", options->share.gateways, "These gateways, counting from 0");
-  parts->require_option();
   command->footer(
       "Example: tidal host --config /etc/tidal/array.toml --host 7\n\n"
+      "It waits until its data folder is on a disk that `tidal init-disk` has initialized. "
       "SIGHUP makes it read its config and keyring again. Exits with 1 if its peers have other "
       "keys or another schedule, if it lacks its address, or if its gateway stops with records "
       "that a running one should have taken. Exits with 2 for a fault in its own files or rights.");

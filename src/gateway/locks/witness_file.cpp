@@ -30,6 +30,9 @@ auto TurbinePages<Item>::open(std::size_t page) -> PageFile& {
 template <typename Item>
 std::vector<Item> TurbinePages<Item>::load() {
   pages_.clear();
+  if (!os::make_process_folder(folder_)) {
+    throw std::runtime_error(fmt::format("cannot find {}", folder_.string()));
+  }
   std::vector<Item> entries;
   for (std::size_t page = 0; page * Page::capacity < limits::turbines; ++page) {
     const std::filesystem::path path = path_of(page);

@@ -33,7 +33,7 @@ class PlantStore {
  public:
   // Throws if another process has locked the folder, or the store cannot be read.
   PlantStore(const std::filesystem::path& folder, std::size_t turbines, FaultControls* controls)
-      : lock_(lock_folder(folder)),
+      : lock_(lock_process_folder(folder)),
         file_(folder / store_file_name, Store::file_bytes(plant_store_bytes(turbines)), controls),
         store_(file_, plant_store_bytes(turbines)) {
     store_.require_loaded(folder);

@@ -114,21 +114,16 @@ std::string owner_of(const std::filesystem::path& folder) {
   return address;
 }
 
-// A gateway's folder is named by its number, which changes when the config loses or gains an
-// earlier gateway. So the folder says whose it is, and a gateway that finds none under its number
-// takes its own back, or else one under a number that the config no longer has.
-void claim_gateway_folder(std::uint16_t gateway, const std::filesystem::path& folder,
-                          std::uint32_t site_id, const Schedule& schedule) {
-  const std::string address = to_string(schedule.gateways[gateway]);
-  std::error_code broken;  // a gateway without a disk must still relay a stop order
-  for (std::size_t number = 0; number < limits::gateways && !exists(folder, broken); ++number) {
-    const std::filesystem::path other = folder.parent_path() / gateway_folder_name(number);
-    const bool is_its = owner_of(other) == address;
-    if (is_its || number >= schedule.gateways.size()) rename(other, folder, broken);
+// A gateway without a disk must still relay a stop order, so no failure here is an error.
+void claim_gateway_folder(const ProcessSpec& spec, const Schedule& schedule) {
+  const std::filesystem::path& folder = spec.data_folder;
+  const std::string address = to_string(schedule.gateways[spec.first().unit]);
+  if (std::error_code broken; !exists(folder, broken)) {
+    if (const auto other = renumbered_folder_of(spec, schedule)) rename(*other, folder, broken);
   }
-  set_aside_if_foreign(folder, site_id);
-  create_directories(folder, broken);
-  mark_with_site(folder, site_id);
+  set_aside_if_foreign(folder, spec.site_id);
+  os::make_process_folder(folder);
+  mark_with_site(folder, spec.site_id);
   // The file is not synced, so a power cut could empty one that had been written again.
   if (owner_of(folder) != address) std::ofstream{folder / owner_file} << address << '\n';
 }
@@ -216,11 +211,14 @@ os::LanesArgs lanes_args(const ProcessSpec& spec, const LaunchPlan& launch,
 
 }  // namespace
 
+void require_in_config(const Share& share, const ArrayConfig& config) {
+  require_in_config("host", share.hosts, config.hosts.size());
+  require_in_config("plant", share.plants, config.plants.size());
+  require_in_config("gateway", share.gateways, config.gateways.size());
+}
+
 std::vector<ProcessSpec> planned_processes(const LaunchPlan& launch) {
-  const ArrayConfig& config = launch.schedule.config;
-  require_in_config("host", launch.share.hosts, config.hosts.size());
-  require_in_config("plant", launch.share.plants, config.plants.size());
-  require_in_config("gateway", launch.share.gateways, config.gateways.size());
+  require_in_config(launch.share, launch.schedule.config);
 
   // Plants start first, because the other nodes must adopt the time that the plants have saved.
   std::vector<ProcessSpec> specs;
@@ -270,6 +268,18 @@ ProcessSpec plant_spec(TurbineId turbine, const LaunchPlan& launch) {
   return *spec;
 }
 
+std::optional<std::filesystem::path> renumbered_folder_of(const ProcessSpec& gateway,
+                                                          const Schedule& schedule) {
+  const std::string address = to_string(schedule.gateways[gateway.first().unit]);
+  for (std::size_t number = 0; number < limits::gateways; ++number) {
+    const auto other = gateway.data_folder.parent_path() / gateway_folder_name(number);
+    std::error_code broken;
+    const bool is_left_over = number >= schedule.gateways.size() && exists(other, broken);
+    if (owner_of(other) == address || is_left_over) return other;
+  }
+  return std::nullopt;
+}
+
 void prepare(const ProcessSpec& spec, const Schedule& schedule,
              const std::set<Address>& own_lanes) {
   if (::access(spec.program.c_str(), X_OK) != 0) {
@@ -284,7 +294,11 @@ void prepare(const ProcessSpec& spec, const Schedule& schedule,
     require_free_if_present(gateway.http_address, gateway.http_port);
     if (gateway.modbus.port != 0)
       require_free_if_present(gateway.modbus.address, gateway.modbus.port);
-    return claim_gateway_folder(node.unit, spec.data_folder, spec.site_id, schedule);
+    return claim_gateway_folder(spec, schedule);
+  }
+  if (!os::make_process_folder(spec.data_folder)) {
+    os::fail_to("use the folder " + spec.data_folder.string(),
+                "mount its disk, or choose one that this user may write to");
   }
   os::lock_folder(spec.data_folder);
   if (spec.first().is_turbine()) claim_plant_folder(spec.data_folder, spec.site_id);

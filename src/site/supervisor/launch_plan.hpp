@@ -32,6 +32,8 @@ struct LaunchPlan {
 
   std::filesystem::path programs = os::program_folder();
   std::filesystem::path data;  // gets a folder for each controller and plant
+  // A demo or a drill needs no `tidal init-disk`. See data_folder.hpp.
+  bool initializes_data = true;
   std::filesystem::path run;   // gets records/
   std::filesystem::path laws;  // see law/installed_libraries.hpp
   Hash first_law{};            // of units that have never run; by default the build's first
@@ -77,6 +79,9 @@ struct ProcessSpec {
   [[nodiscard]] NodeId first() const { return nodes.front().node; }
 };
 
+// Throws InputError if the share names a part twice, or one that the config lacks.
+void require_in_config(const Share& share, const ArrayConfig& config);
+
 // All processes except the replicas on spares, which the spares' monitors choose, and the
 // communication controllers, which follow the replicas. Throws InputError
 // if the share names a part that the config lacks.
@@ -85,6 +90,12 @@ std::vector<ProcessSpec> planned_processes(const LaunchPlan& launch);
 ProcessSpec controller_spec(Instance replica, const LaunchPlan& launch);
 ProcessSpec lanes_spec(const std::vector<Instance>& replicas_of_host, const LaunchPlan& launch);
 ProcessSpec plant_spec(TurbineId turbine, const LaunchPlan& launch);  // of the one that runs it
+
+// A gateway's folder is named by its number, which changes when the config loses or gains an
+// earlier gateway. So the folder says whose it is. This finds the gateway's own under any number, or
+// else one under a number that the config no longer has.
+std::optional<std::filesystem::path> renumbered_folder_of(const ProcessSpec& gateway,
+                                                          const Schedule& schedule);
 
 // Creates the process's data folder, and throws InputError for anything that would keep it from
 // starting. So the user reads one message, not one from each of a thousand children.

@@ -8,6 +8,7 @@
 #include "law/installed_libraries.hpp"
 #include "os/clocks.hpp"
 #include "os/system.hpp"
+#include "os/store.hpp"
 #include "os/this_build.hpp"
 
 namespace tidal {
@@ -20,8 +21,7 @@ constexpr std::size_t datagrams_per_poll = 1024;
 constexpr Duration examination_period = 5s;
 
 bool can_save_in(const std::filesystem::path& data) {
-  std::error_code reported_below;
-  create_directories(data, reported_below);
+  if (!os::is_initialized(data)) return false;
   std::string name = data / "spare.XXXXXX";
   const os::Descriptor file{::mkostemp(name.data(), O_CLOEXEC)};
   const std::array<std::byte, 4096> block{};

@@ -11,6 +11,7 @@
 #include "os/clocks.hpp"
 #include "os/hardware_clock.hpp"
 #include "os/store.hpp"
+#include "site/supervisor/data_folder.hpp"
 #include "site/supervisor/lane_keeper.hpp"
 #include "site/supervisor/process_table.hpp"
 #include "site/supervisor/recorder.hpp"
@@ -52,7 +53,7 @@ void take_back(const std::filesystem::path& folder) {
 void set_aside(const std::filesystem::path& folder) {
   const std::filesystem::path kept = where_kept(folder);
   std::error_code ignored;
-  create_directory(kept.parent_path(), ignored);
+  os::make_process_folder(kept.parent_path());
   remove_all(kept, ignored);
   rename(folder, kept, ignored);
 }
@@ -374,6 +375,7 @@ struct Supervisor::SupervisorState {
 Supervisor::Supervisor(const LaunchPlan& launch) {
   os::allow_many_descriptors();
   const std::vector<ProcessSpec> specs = planned_processes(launch);
+  if (launch.initializes_data && !os::is_initialized(launch.data)) initialize_data_folder(launch);
   for (const ProcessSpec& spec : specs) prepare(spec, launch.schedule);
   state_ = std::make_unique<SupervisorState>(launch, specs);
 }

@@ -46,7 +46,7 @@ class FieldSite(Site):
         self.prefixes, self.logs = {}, {}
         super().__init__(tidal, folder, turbines, hosts, **more)
 
-    def launch(self, machine, tidal=None, **environment):
+    def boot(self, machine, tidal=None, **environment):
         home = self.home(machine)
         words = ["host", "--config", home / "array.toml", f"--{machine[0]}", str(machine[1])]
         environment = os.environ | environment | {"RUNTIME_DIRECTORY": str(home / "runtime")}

@@ -94,7 +94,9 @@ class Namespaces : public Drills {
     const std::vector<os::Core> cores = os::allowed_cores();
     const os::Core core = cores[cores.size() - 1 - running_.size() % cores.size()];
     for (const NodeId node : nodes) nodes_by_core_[core].push_back(schedule_.planned(node));
-    flags.insert(flags.begin(), {"host", "--config", out_ / "array.toml"});
+    flags.insert(flags.begin(), {"init-disk", "--config", out_ / "array.toml"});
+    ASSERT_EQ(RunningTidal{flags}.end_with(0), 0);
+    flags.front() = "host";
     os::pin_to(core);
     running_.emplace_back(flags);
     os::pin_to(cores);

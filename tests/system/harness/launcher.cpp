@@ -71,6 +71,7 @@ bool becomes_healthy(const gateway::Access& access) {
 }
 
 Arguments host_command(const std::filesystem::path& config, const char* part, int index) {
+  RunningTidal{{"init-disk", "--config", config, part, std::to_string(index)}}.end_with(0);
   return {"host", "--config", config, part, std::to_string(index)};
 }
 

@@ -33,6 +33,7 @@ bool becomes_healthy(const gateway::Access& access);
 using Arguments = std::vector<std::string>;
 
 // `part` is --host, --gateway or --plant.
+// It also initializes the disk, as an engineer does before the first start.
 Arguments host_command(const std::filesystem::path& config, const char* part, int index);
 
 inline const Arguments small_array{"--turbines", "2", "--hosts", "3"};

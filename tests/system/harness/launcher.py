@@ -387,9 +387,24 @@ class Site(Array):
         shutil.copytree(source, self.home(machine), dirs_exist_ok=True)
         (self.home(machine) / "runtime").mkdir(exist_ok=True)
 
+    def _share(self, machine):
+        return ["--config", self.home(machine) / "array.toml", f"--{machine[0]}", str(machine[1])]
+
+    def initialize_disk(self, machine, tidal=None, **environment):
+        """What an engineer does with a new disk. An earlier release has no such command."""
+        command = [tidal or self.tidal, "init-disk", *self._share(machine)]
+        subprocess.run(command, capture_output=True, env=os.environ | environment)
+
     def launch(self, machine, tidal=None, **environment):
+        """A test that has emptied the machine's data folder has given it a new disk."""
+        if not (self.home(machine) / "data/initialized").exists():
+            self.initialize_disk(machine, tidal, **environment)
+        self.boot(machine, tidal, **environment)
+
+    def boot(self, machine, tidal=None, **environment):
+        """Starts the service on whatever its data folder is, as systemd does."""
         home = self.home(machine)
-        words = ["host", "--config", home / "array.toml", f"--{machine[0]}", str(machine[1])]
+        words = ["host", *self._share(machine)]
         environment = os.environ | environment | {"RUNTIME_DIRECTORY": str(home / "runtime")}
         with open(home / "log", "a") as log:
             self.services[machine] = subprocess.Popen(

@@ -132,8 +132,10 @@ TEST_F(Host, SeparateSharesRunAsOneArrayAndAKilledControllerComesBack) {
 }
 
 TEST_F(Host, InjectsNoDemoFaultEvenForTheTokenThatHasEveryRight) {
-  const RunningTidal site{
-      {"host", "--config", folder_ / "array.toml", "--host", "0", "--gateway", "0"}};
+  Arguments both = share("--host", 0);
+  const Arguments gateway = share("--gateway", 0);
+  both.insert(both.end(), gateway.end() - 2, gateway.end());
+  const RunningTidal site{both};
   gateway::Client client{access_};
   ASSERT_TRUE(eventually([&] { return client.get("/api/v1/demo").body == R"({"demo":false})"; }));
   EXPECT_EQ(client.post("/api/v1/demo/faults", R"({"fault": "stall_host", "host": 0})").status,

@@ -221,32 +221,6 @@ async def no_library_counts_as_unused_while_a_turbine_is_held(t):
         await repeat_until_done(t, "law", "remove", "mine", *flags)
 
 
-@trial("P3")
-async def disks_that_are_mounted_late_keep_what_they_have(t):
-    site = t.site
-    machines = [*site.hosts, PLANT]
-    points = [site.home(machine) / "data" for machine in machines]
-    await t.set(1, power_limit_w=123_000)
-    await site.switch_off(*machines)
-    for point in points:
-        point.rename(point.with_name("disk"))
-    site.switch_on(*machines)
-    await t.row(1, lambda row: "behind" in row, "a hold on the empty folders")
-    for point in points:
-        subprocess.run(["mount", "--bind", point.with_name("disk"), point], check=True)
-
-    async def have_ended():
-        return all(site.services[machine].poll() == 2 for machine in machines)
-
-    t.demand(await until(have_ended, 30), "a service runs on, and would save on the late disk")
-    site.switch_on(*machines)
-    await t.row(1, lambda row: row.get("power_limit_w") == 123_000, "the saved limit")
-
-    subprocess.run(["umount", "--lazy", points[-1]], check=True)
-    await asyncio.sleep(1)
-    t.demand(site.services[PLANT].poll() is None, "the plant has ended with the loss of its disk")
-
-
 @trial("G9")
 async def a_restore_that_cannot_switch_the_law_runs_no_turbine_on_reset_parameters(t):
     site, file = t.site, t.site.folder / "backup"
