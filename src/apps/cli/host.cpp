@@ -44,6 +44,13 @@ bool shares_one_clock(const Schedule& schedule) {
   return schedule.units.front().turbine_address.ip >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
 }
 
+// Once this machine's data is converted, it cannot go back to the release that its peers run.
+void refuse_earlier_peers(const LaunchPlan& launch) {
+  const auto results = probe_peers(launch.schedule, launch.share, launch.keyring, probe_span);
+  if (peers_with(PeerStatus::earlier_release, results).empty()) return;
+  throw std::runtime_error(describe_mismatch(results) + "; this machine's data is unchanged");
+}
+
 LaunchPlan launch_for(const ShareOptions& options, const SiteConfig& site) {
   if (options.require_real_time && !os::may_run_in_real_time()) {
     throw InputError(
@@ -289,6 +296,7 @@ bool run_share(const ShareOptions& options) try {
     if (!await_disk(options, start.launch)) return true;
     start = StartingShare{options};
   }
+  if (migration::has_old_stores(start.launch.data)) refuse_earlier_peers(start.launch);
   mark_own_disk(start.launch);
   migration::migrate_machine(start.launch.data);
   return RunningShare{options.config, std::move(start)}.run();

@@ -62,6 +62,7 @@ struct ActuatorFeedback {
   static_assert(limits::locks <= 8);
   Since<13, std::uint32_t> faults{};  // a bit for each that the device reports now
   Since<13, std::optional<std::uint64_t>> energy_at_start_j{};  // the meter's, when it started
+  bool has_retained_proof = false;  // its proof never lay on a disk, which may be an old one
 
   [[nodiscard]] bool has_taken_lock(LockId id) const {
     for (unsigned index = 0; index < locks.held.size(); ++index) {
@@ -211,6 +212,8 @@ struct Heartbeat {
   RecentGenerations generations{};    // for a peer that has missed them
   KeyUse last_key_use;                // likewise
   Since<13, bool> is_run_disputed{};  // by a gateway; see core/unit/run_checks.hpp
+  RunId checked_run{};
+  GatewaySet run_cleared_by;  // the gateways that have found no lost stop in that run
 };
 
 // For the leader: a request that seems not to have reached it.
@@ -331,7 +334,6 @@ struct ForceColdStart {
 // What a gateway remembers of a unit, for a cold start in which the unit's own disks cannot tell.
 // It answers each report of a replica that has decided nothing since it started.
 struct Recollection {
-  static constexpr Format new_in = 13;
   bool is_loaded = false;  // from the gateway's disk; if not, it may yet know more
   Format format = 0;       // of the unit or else of the array, or zero if it has seen none
   Cycle resumption;        // a cycle that it has not seen the unit reach
@@ -340,7 +342,6 @@ struct Recollection {
 
 // Answers a report that `asks_for_check`; see core/unit/run_checks.hpp.
 struct RunCheck {
-  static constexpr Format new_in = 13;
   RunId run{};
   bool has_lost_latch = false;  // it lacks one that the gateway has seen
 };
@@ -415,7 +416,6 @@ struct MissingReplicas {
 // ---- From a spare's monitor to the gateways ----
 
 struct SpareReport {
-  static constexpr Format new_in = 13;
   Build build;
   bool disk_failing = false;
 };
