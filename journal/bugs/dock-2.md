@@ -1,19 +1,15 @@
 # DOCK-2: A gateway that has heard no host since its start gives up the last copy of a lock
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of the fixes to gateways and tools.
 
-**Showed:** A turbine was locked, and its plant and hosts came back on disks from before that. Both gateways objected. The site was shut down, and only the gateways were started. Their disks were replaced in turn by the three steps of docs/security.md: each was `current` and `in_touch`, and exited with 0. When the hosts returned, the status again said that both gateways objected. `tidal confirm-locks --all` exited with 0, the turbine generated, and `tidal locks` said that no turbine was locked. Nobody had unlocked it. That breaks B12 and P17, and the manual's word that an objecting gateway exits with 1 until the confirmation. It showed in three runs of three. With the disks kept, the lock came back.
+**Showed:** As [QUAY-4](quay-4.md), but the gateways' disks were replaced while no host ran. Each gateway was `current` and exited with 0, and the confirmation then let the turbine generate without its lock, or its stop. That breaks B12 and P17. It showed in three runs of three.
 
-No fix caused it. It is what the fix of [QUAY-4](quay-4.md) misses, and shows before that too.
+**Cause:** A leaving gateway judged whether it had the last copy by the unit's last report. With no report it could not tell, and exited with 0.
 
-**Cause:** `Api::departure` in src/gateway/server/api.cpp asks `Witness::objects` in src/gateway/link/witness.cpp, which judges by the unit's last report in this run. With no report it is false, so a gateway that cannot tell whether its entry is the last copy exits with 0. A gateway on an empty disk then confirms the unit's kept objection with nothing to take again, and does not say so.
+**Fix:** A leaving gateway exits with 0 only once another shows synced entries that cover its own, and an empty one starts as a copy. Neither needs a unit's report. See [the design](../witness-handover.md).
 
-**Fix:** In part. A gateway also exits with 1 while it has witnessed a lock that its view of the unit does not show, as when it has heard none of its replicas.
+**Test:** `TheOnlyWitness.KeepsItsDiskUntilTheOtherHasACopy`, `ReplacedAtRandom.StillHoldOldDisksAndGiveThemBackEveryOrder`, and the trial `gateways_whose_disks_are_replaced_in_turn_keep_what_they_witnessed`.
 
-What remains: the same for a stop or a lower limit that only the witness has. To try: exit with 1 until every unit has been compared with its entry. No gateway's disk could then be replaced while the hosts are down.
-
-**Test:** `tests/open_bugs/stored/a_witness_that_hears_no_host_gives_up_a_stop.py` shows the remainder. The fixed part has `AnOrderJustBeforeAPowerCut.ThatLocksKeepsTheDiskOfAGatewayThatHasYetToHearTheUnit`.
-
-**Cost:** A gateway that has started while a locked turbine's hosts are all down shows as failed when it is stopped.
+**Cost:** A gateway that alone has witnessed the last state of a silent turbine exits with 1, until the other's disk has been replaced or the turbine is back.

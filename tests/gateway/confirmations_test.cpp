@@ -501,19 +501,6 @@ TEST_F(ALatch, ThatARestartLiftedWhileTheGatewaysWereAwayHoldsNothing) {
   EXPECT_TRUE(!is_held() && unit().newest.setpoints.run);
 }
 
-TEST_F(ALatch, ThatIsLostWithNoColdStartHasItsTurbineSwitchedOffOnce) {
-  report(1, [](Report& it) { it.configuration.format = 12; });
-  show(leak, 0);
-  serve(500ms);
-  show({}, 2);
-  serve(500ms);
-  ASSERT_FALSE(unit().newest.setpoints.run);
-  EXPECT_THAT(audited("setpoints")["detail"].dump(), HasSubstr("turbine_fault"));
-  post(olga, "setpoints", {{"turbines", {1}}, {"run", true}});
-  serve(2s);
-  EXPECT_TRUE(unit().newest.setpoints.run);
-}
-
 TEST_F(ALatch, ThatIsLostWithNoColdStartIsLatchedAgain) {
   show(leak, 0);
   serve(500ms);
@@ -522,6 +509,7 @@ TEST_F(ALatch, ThatIsLostWithNoColdStartIsLatchedAgain) {
   EXPECT_TRUE(unit().sample.feedback.latch.needs_restart());
   EXPECT_FALSE(unit().newest.setpoints.run);
   EXPECT_EQ(shown()["earlier_cause"], "turbine_fault");
+  EXPECT_THAT(audited("setpoints")["detail"].dump(), HasSubstr("turbine_fault"));
 }
 
 TEST_F(ALatch, ThatWasLatchedAgainAndLiftedIsSettledForAGatewayThatReturns) {

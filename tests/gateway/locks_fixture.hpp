@@ -62,7 +62,7 @@ class MaintenanceLocks : public Site {
       if (!is_barred && is_stop(request.change)) it.saved_stop = {stop_id_of(array.cycle())};
       if (turbine_obeys) it.sample.feedback.locks = newest.locks;
       const StopId lost = request.lost_latch.value.value_or(it.relatched.value);
-      if (it.configuration.format >= 13 && std::exchange(it.relatched.value, lost) != lost)
+      if (std::exchange(it.relatched.value, lost) != lost)
         it.sample.feedback.latch = {array.cycle(), StopCause::unproven};
     });
     for (Machine& machine : machines) {

@@ -60,32 +60,6 @@ TEST_F(AnOrderJustBeforeAPowerCut, ThatLowersALimitKeepsOldDisksHeld) {
   EXPECT_TRUE(is_held());
 }
 
-TEST_F(AnOrderJustBeforeAPowerCut, ThatOldDisksLackLetsNoWitnessGiveUpItsDisk) {
-  ASSERT_TRUE(objects_after(stop));
-  Api& api = *machines[0].api;
-  api.leave();
-  while (api.departure() == Departure::under_way) pass(1ms);
-  EXPECT_EQ(api.departure(), Departure::failed);
-}
-
-TEST_F(AnOrderJustBeforeAPowerCut, ThatLocksKeepsTheDiskOfAGatewayThatHasYetToHearTheUnit) {
-  ASSERT_EQ(lock(olga, "divers").status, 200);
-  pass(1s);
-  kill(0);
-  ScriptedArray& array = machines[0].array;
-  for (const TurbineId turbine : every_turbine(2))
-    array.for_unit(turbine, [](auto& each) { each.reports = false; });
-  array.gateway = Gateway{
-      gateway_node_config_of(0, array.schedule, ScriptedArray::site_key, os::installed_laws()),
-      Incarnation{8}};
-  start(0);
-  pass(2s);
-  Api& api = *machines[0].api;
-  api.leave();
-  while (api.departure() == Departure::under_way) pass(1ms);
-  EXPECT_EQ(api.departure(), Departure::failed);
-}
-
 class AStopsAnswer : public AnOrderJustBeforeAPowerCut {};
 
 TEST_F(AStopsAnswer, WaitsForNoPauseBetweenSaves) {

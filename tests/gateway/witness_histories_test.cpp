@@ -28,12 +28,11 @@ enum Subject : std::uint8_t { lock_a, lock_b, stop, limit, tune_a, tune_b, law, 
 class RandomHistory {
  public:
   // With `keeps_links`, the gateways share a ledger that loses no link of descent.
-  explicit RandomHistory(std::uint64_t seed, Format format = newest_format,
+  explicit RandomHistory(std::uint64_t seed,
                          bool keeps_links = false)
       : random_(seed),
         count_(static_cast<GatewayIndex>(1 + seed % 3)),
         goes_back_(seed % 4 != 0),
-        format_(format),
         keeps_links_(keeps_links) {
     for (GatewayIndex index = 0; index < count_; ++index) {
       gateways_.push_back({Witness{index, count_}});
@@ -145,7 +144,7 @@ class RandomHistory {
   }
 
   void cold_start(UnitDisks disks) {
-    disks.state.configuration.format = format_;
+    disks.state.configuration.format = newest_format;
     const HistoryPoint parent = disks.state.sealed().point();
     disks.state.generation_id = static_cast<GenerationId>(++cold_starts_);
     add_ancestor(disks.state, parent);
@@ -169,7 +168,7 @@ class RandomHistory {
         .decided = cycle_,
         .newest = sealed.values,
         .saved_stop = {state().last_stop},
-        .configuration = {.format = format_},
+        .configuration = {.format = newest_format},
         .restarts = state().restarts,
         .seal = sealed.seal,
         .is_seal_saved = true};
@@ -181,7 +180,7 @@ class RandomHistory {
     // those only the latest. So it may not reach an entry that is older than that check.
     const GenerationId taken_in = at.witness.entry(0).taken_in.generation;
     const std::size_t age = cold_starts_ - static_cast<std::size_t>(taken_in);
-    const bool follows_every_link = keeps_links_ && format_ >= 13;
+    const bool follows_every_link = keeps_links_;
     may_object_ |= !follows_every_link && taken_in != GenerationId{} && taken_in != at.checked &&
                    age > limits::ancestors - (count_ - 1U);
     expect(may_object_ || !at.witness.objects(0), "an objection, though no disk went back");
@@ -229,7 +228,7 @@ class RandomHistory {
 
   void switch_law(Hash wanted) {
     state().seal.has_switched_law = true;
-    state().configuration = {.since = cycle_ = cycle_ + 1, .law = wanted, .format = format_};
+    state().configuration = {.since = cycle_ = cycle_ + 1, .law = wanted, .format = newest_format};
     count_change(state().seal);
   }
 
@@ -359,7 +358,6 @@ class RandomHistory {
   std::mt19937_64 random_;
   GatewayIndex count_;
   bool goes_back_;
-  Format format_;
   bool keeps_links_;
   std::vector<DescentLink> links_;
   bool may_object_ = false;
@@ -398,7 +396,7 @@ TEST(RandomHistories, HoldNoSoundUnitWhileTheAncestryReachesTheEntry) {
     EXPECT_EQ(RandomHistory{seed}.play(), "");
 }
 
-void search_histories(Format format, bool keeps_links = false) {
+void search_histories(bool keeps_links = false) {
   std::uint64_t first = 0;
   std::uint64_t count = 20'000;
   // NOLINTNEXTLINE(concurrency-mt-unsafe): there is one thread
@@ -408,7 +406,7 @@ void search_histories(Format format, bool keeps_links = false) {
   }
   std::map<std::string, std::vector<std::string>> by_kind;
   for (std::uint64_t seed = first; seed < first + count; ++seed) {
-    const std::string failure = RandomHistory{seed, format, keeps_links}.play();
+    const std::string failure = RandomHistory{seed, keeps_links}.play();
     if (failure.empty()) continue;
     by_kind[failure.substr(0, failure.find(':'))].push_back(fmt::format("{}, {}", seed, failure));
   }
@@ -418,19 +416,10 @@ void search_histories(Format format, bool keeps_links = false) {
   }
 }
 
-TEST(RandomHistories, LoseNoWitnessedOrderAndHoldNoSoundUnit) { search_histories(newest_format); }
-
-// Its ancestry does not mark what a confirmation has joined.
-TEST(RandomHistories, InTheFirstFormatLoseNoWitnessedOrderAndHoldNoSoundUnit) {
-  search_histories(first_format);
-}
+TEST(RandomHistories, LoseNoWitnessedOrderAndHoldNoSoundUnit) { search_histories(); }
 
 TEST(RandomHistories, WithLinksOfDescentHoldNoSoundUnitHoweverOldAGatewaysDiskIs) {
-  search_histories(newest_format, /*keeps_links=*/true);
-}
-
-TEST(RandomHistories, InTheFirstFormatLoseNoWitnessedOrderThroughALinkOfDescent) {
-  search_histories(first_format, /*keeps_links=*/true);
+  search_histories(/*keeps_links=*/true);
 }
 
 }  // namespace

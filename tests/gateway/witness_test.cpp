@@ -84,7 +84,7 @@ class AWitness : public testing::Test {
     run = static_cast<RunId>(ids);
     add_ancestor(disks, parent);
     disks.version.generation = unit.cycle;
-    disks.configuration.format = format;
+    disks.configuration.format = newest_format;
     state() = disks;
     begin_hold(state().seal);
     talk();
@@ -114,7 +114,6 @@ class AWitness : public testing::Test {
 
   SetpointState& state() { return unit.setpoint_state; }
 
-  Format format = newest_format;  // of the next cold start
   GroundState unit{.cycle = Cycle{1000}};
   SetpointState first_disks;
   std::array<Witness, 2> witnesses{Witness{0, 2}, Witness{1, 2}};
@@ -400,7 +399,7 @@ TEST_F(AWitness, ThatWasLeftOutObjectsToALowerMarkThoughTheUnitHasRunOn) {
 }
 
 TEST_F(AWitness, RetakesNoLawUnaskedOnceAConfirmationHasSpokenForAGateway) {
-  state().configuration = {.since = unit.cycle, .law = Hash{7}, .format = format};
+  state().configuration = {.since = unit.cycle, .law = Hash{7}, .format = newest_format};
   count_change(state().seal);
   talk();
   cold_start_from(first_disks);
@@ -484,11 +483,7 @@ TEST_F(AWitness, ObjectsToALostLatchThoughAGatewayThatNeverSawItIsConfirmed) {
 }
 
 TEST_F(AWitness, ObjectsToALostLatchThoughItFirstHearsTheUnitAfterTheConfirmation) {
-  for (const auto& [in_format, left_out] : {std::pair{first_format, GatewaySet{}},
-                                            {first_format, gateway_1},
-                                            {newest_format, GatewaySet{}},
-                                            {newest_format, gateway_1}}) {
-    format = in_format;
+  for (const GatewaySet left_out : {GatewaySet{}, gateway_1}) {
     latch = {};
     order({.run = true});
     away = GatewaySet::first(1);

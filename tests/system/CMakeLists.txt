@@ -72,6 +72,8 @@ script_test(system.BackupsLoseNothing SIDE_BY_SIDE python3 trials_test.py
 script_test(system.NoServiceUsesTheFolderBeneathItsDisk SIDE_BY_SIDE python3 trials_test.py
             disks_that_are_mounted_late_in_any_order_keep_every_order
             disks_that_drop_out_in_service_are_failing_and_never_empty)
+script_test(system.GatewaysHandOverWhatTheyWitnessed SIDE_BY_SIDE python3 trials_test.py
+            gateways_whose_disks_are_replaced_in_turn_keep_what_they_witnessed)
 script_test(system.AStageUndoesNothingAndCanBeFinished SIDE_BY_SIDE python3 trials_test.py
             a_repeated_growth_starts_no_turbine_whose_unit_has_lost_its_stop
             a_retirement_keeps_an_edit_and_goes_on_once_the_unit_has_ended

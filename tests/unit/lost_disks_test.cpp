@@ -66,15 +66,13 @@ class AUnit : public testing::Test {
     EXPECT_TRUE(sample.feedback.latch.needs_restart());
     return sample.feedback.latch;
   }
-  // It latches before the run's first pair. At most replica 2 hears that, and no gateway can act.
-  void lose_a_trip(bool is_heard) {
+  // It latches before the run's first pair. Only replica 2 hears that, and no gateway can act.
+  void lose_a_trip() {
     const TurbineDiskState old_disk = unit.rig().turbine_disk(true);
     unit.perform(Mute{gateway_node_index});
     unit.rig().restart_turbine(old_disk);
     unit.rig().set_sensor_fault(SensorFault::out_of_range);
-    run(5s, [&](Rig::Frame& frame) {
-      return !frame.as<SampleFrame>() || (is_heard && frame.to.index == 2);
-    });
+    run(5s, [](Rig::Frame& frame) { return !frame.as<SampleFrame>() || frame.to.index == 2; });
     ASSERT_EQ(sample.feedback.latch.cause, StopCause::bad_sensor);
     unit.rig().restart_turbine(old_disk);
     run(8s);
@@ -341,7 +339,7 @@ TEST_F(AUnit, DoesNotGoOnFromOneSurvivorThatHasMissedAPair) {
 }
 
 TEST_F(AUnit, ObeysNothingAfterAnOldDiskHasLostATripThatOnlyOneReplicaSaw) {
-  lose_a_trip(/*is_heard=*/true);
+  lose_a_trip();
   EXPECT_EQ(sample.feedback.accepted_cycle, Cycle{});
   unit.perform(Mute{gateway_node_index});
   run(200ms);
@@ -359,12 +357,13 @@ class AUnitWithAWitness : public AUnit {
     }
     ASSERT_TRUE(is_commanded());
   }
-  // Returns how long after the run's first pair the turbine obeyed a command, or `limit`.
+  // Returns how long after the run's first pair the turbine obeyed a command, or `limit`. With
+  // no disk given, only its process has crashed.
   Duration restart_turbine(
-      const TurbineDiskState& disk, Duration limit,
+      const std::optional<TurbineDiskState>& disk, Duration limit,
       const std::function<void()>& in_each_cycle = [] {}) {
     const RunId before = sample.feedback.run;
-    unit.rig().restart_turbine(disk);
+    disk ? unit.rig().restart_turbine(*disk) : unit.perform(Restart{turbine_node_index});
     for (int left = 1000; left > 0; --left) {
       run(10ms);
       if (sample.feedback.run != RunId{} && sample.feedback.run != before) break;
@@ -413,18 +412,76 @@ TEST_F(AUnitWithAWitness, ObeysNothingWhileOnlyAFollowerHearsOfALostTrip) {
   };
   EXPECT_EQ(restart_turbine(unit.rig().turbine_disk(true), 500ms, dispute), 500ms);
   run(6s);
+  EXPECT_EQ(sample.feedback.accepted_cycle, Cycle{});
+  unit.perform(Mute{gateway_node_index});
+  run(200ms);
+  restart_unproven();
   EXPECT_TRUE(is_commanded());
 }
 
-TEST_F(AUnitWithAWitness, NeedsNoGatewayAfterAnOrderlyRestartOfItsTurbine) {
+TEST_F(AUnitWithAWitness, NeedsNoGatewayAfterACrashOfItsTurbinesProcess) {
   unit.perform(Mute{gateway_node_index});
-  EXPECT_LE(restart_turbine(unit.rig().turbine_disk(true), 1s), 350ms);
+  EXPECT_LE(restart_turbine(std::nullopt, 1s), 350ms);
 }
 
-TEST_F(AUnit, DISABLED_ObeysNothingAfterAnOldDiskHasLostATripThatNobodySaw) {
-  lose_a_trip(/*is_heard=*/false);
+TEST_F(AUnitWithAWitness, StartsAfterAnOrderlyRestartOnceItsGatewayAnswers) {
+  EXPECT_LE(restart_turbine(unit.rig().turbine_disk(true), 1s), 350ms);
+  unit.perform(Mute{gateway_node_index});
+  EXPECT_EQ(restart_turbine(unit.rig().turbine_disk(true), 4s), 4s);
+  unit.perform(Mute{gateway_node_index});
+  run(350ms);
+  EXPECT_TRUE(is_commanded());
+}
+
+TEST_F(AUnitWithAWitness, StartsAfterAnOrderlyRestartThoughOnlyOneReplicaHearsTheGateway) {
+  const RunId before = sample.feedback.run;
+  const auto hearer = static_cast<ReplicaIndex>((report.membership.leader + 1) % 3);
+  unit.perform(Mute{gateway_node_index});
+  const auto clear = [&] {
+    ASSERT_NE(sample.feedback.run, before);
+    unit.perform(Forge{
+        .from = Insider::gateway_id, .to = hearer, .message = RunCheck{sample.feedback.run}});
+  };
+  EXPECT_LE(restart_turbine(unit.rig().turbine_disk(true), 1s, clear), 350ms);
+}
+
+// UNIT-1. Only the gateway has seen the trip. It is silent for a while or for good, and meanwhile
+// the turbine's process may crash, and any replica may restart.
+struct Silence {
+  Duration span;
+  bool turbine_crashes = false;
+  std::optional<ReplicaIndex> restarted{};
+};
+
+class AUnitWithASilentWitness : public AUnitWithAWitness,
+                                public testing::WithParamInterface<Silence> {};
+
+TEST_P(AUnitWithASilentWitness, ObeysNothingAfterAnOldDiskHasLostATrip) {
+  const auto [span, turbine_crashes, restarted] = GetParam();
+  const TurbineDiskState old_disk = unit.rig().turbine_disk(true);
+  unit.rig().restart_turbine(old_disk);
+  unit.rig().set_sensor_fault(SensorFault::out_of_range);
+  run(5s, [](Rig::Frame& frame) { return !frame.as<SampleFrame>() || frame.to.index == 2; });
+  ASSERT_EQ(unit.gateway().witness().latch(Rig::unit).cause(), StopCause::bad_sensor);
+  unit.perform(Restart{2});
+  unit.perform(Mute{gateway_node_index});
+
+  ASSERT_EQ(restart_turbine(old_disk, span / 2), span / 2);
+  if (restarted) unit.perform(Restart{*restarted});
+  if (turbine_crashes) unit.perform(Restart{turbine_node_index});
+  run(span / 2);
+  ASSERT_EQ(sample.feedback.accepted_cycle, Cycle{});
+  EXPECT_EQ(sample.feedback.latch.cause == StopCause::unproven, span > 10s);
+  unit.perform(Mute{gateway_node_index});
+  run(8s);
   EXPECT_EQ(sample.feedback.accepted_cycle, Cycle{});
 }
+
+INSTANTIATE_TEST_SUITE_P(, AUnitWithASilentWitness,
+                         testing::Values(Silence{200ms}, Silence{4s}, Silence{20s},
+                                         Silence{4s, true}, Silence{20s, true},
+                                         Silence{4s, false, 0}, Silence{20s, false, 0},
+                                         Silence{20s, false, 1}, Silence{20s, true, 2}));
 
 TEST_F(AUnit, MakesItsTurbineLatchALostStopOnceHoweverManyGatewaysAsk) {
   const auto ask = [&] {

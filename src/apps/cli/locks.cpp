@@ -248,8 +248,8 @@ std::string advice_on_waiting(const Json& answer, const SiteNames& names) {
   if (answer.at("unknown").empty()) return text;
   for (const int awaited : answer.value("awaits_gateways", Json::array())) {
     text += fmt::format(
-        "gateway {0} has not vouched; if it is away, bring it back, or check your permits "
-        "and add --without-gateway {0}\n",
+        "gateway {0} has not vouched; if it is away, bring it back; if it stays away or has lost "
+        "what it witnessed, check your permits and add --without-gateway {0}\n",
         awaited);
   }
   return text;

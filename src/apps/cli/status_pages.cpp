@@ -220,7 +220,8 @@ std::string advice_on_awaited_locks() {
 std::string advice_on_old_disks() {
   return pasteable(
       "A unit that has started from older disks stays stopped until an engineer gives\n"
-      "`tidal confirm-locks`. That takes the witnessed locks, stop and lower limits again.\n");
+      "`tidal confirm-locks`. That takes the witnessed locks, stop and lower limits again.\n"
+      "If a gateway has since lost what it witnessed, the command refuses, and names it.\n");
 }
 
 std::string gateways_text(const Json& numbers) {

@@ -193,6 +193,7 @@ ActuatorFeedback Actuator::feedback() const {
   feedback.latch = stop_.latch();
   feedback.released_stops = stop_.ride_throughs();
   feedback.run = run_.shown();
+  feedback.has_retained_proof = run_.is_retained();
   if (is_armed()) {
     feedback.empty_cycles = without_command_.on_time;
     feedback.cycles_without_majority = without_majority_.on_time;

@@ -19,8 +19,8 @@
 // The unit accepts an old proof if its disks have gone back with the turbine's, or if the stop
 // latched in a run that it never saw. A replica that saw the latch then has the unit *refute* the
 // run, before any command (core/unit/unsaved_latch.hpp). So does a gateway, which the unit asks
-// first (core/unit/run_checks.hpp). If the unit is held, that takes an engineer's confirmation. See
-// gateway/link/watched_latch.hpp.
+// first, and so does a gateway's silence about a proof from a disk (core/unit/run_checks.hpp). If the
+// unit is held, that takes an engineer's confirmation. See gateway/link/watched_latch.hpp.
 #pragma once
 
 #include <algorithm>
@@ -37,6 +37,8 @@ using Runs = Bounded<RunId, 4>;
 struct Proof {
   Latch latch;
   Runs runs;
+  // A run has been admitted since the proof last lay on a disk. So a crash before the admission does
+  // not make a disk's proof pass for memory's.
   bool was_admitted = false;
 
   friend bool operator==(const Proof&, const Proof&) = default;
@@ -48,7 +50,7 @@ class RunAdmission {
   // For a turbine that is tested without a unit: it has no runs, and obeys from the start.
   RunAdmission() = default;
   RunAdmission(RunId own, const std::optional<Proof>& found)
-      : own_(own), stage_(RunStage::unchecked) {
+      : own_(own), stage_(RunStage::unchecked), is_retained_(found && found->was_admitted) {
     if (found) proven_ = found->runs;
   }
 
@@ -62,12 +64,16 @@ class RunAdmission {
 
   [[nodiscard]] bool is_admitted() const { return stage_ == RunStage::admitted; }
 
+  // Whether the run began on a proof that no old disk can have brought back.
+  [[nodiscard]] bool is_retained() const { return is_retained_; }
+
   // For the samples. An unchecked run is not shown, or the unit would forget the one to check by.
   [[nodiscard]] RunId shown() const { return stage_ == RunStage::unchecked ? RunId{} : own_; }
 
   // What the next run may rely on. Until the check, a run has only the proof that it found.
   [[nodiscard]] std::optional<Proof> proof_of(const Latch& latch) const {
-    return proven_ ? std::optional{Proof{latch, *proven_}} : std::nullopt;
+    if (!proven_) return std::nullopt;
+    return Proof{latch, *proven_, is_retained_ || is_admitted()};
   }
 
  private:
@@ -84,6 +90,7 @@ class RunAdmission {
 
   RunId own_{};
   RunStage stage_ = RunStage::admitted;
+  bool is_retained_ = false;
   std::optional<Runs> proven_;
 };
 

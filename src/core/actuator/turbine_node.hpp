@@ -71,7 +71,9 @@ struct TurbineStart {
 
   [[nodiscard]] std::optional<Proof> proof() const {
     if (retained) return retained;
-    return disk_state ? disk_state->proof : Proof{};
+    std::optional<Proof> recorded = disk_state ? disk_state->proof : Proof{};
+    if (recorded) recorded->was_admitted = false;
+    return recorded;
   }
   // The run that wrote this disk after its last wake, if any did.
   [[nodiscard]] RunId saved_by() const {

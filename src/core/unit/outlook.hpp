@@ -28,11 +28,6 @@ struct Outlook {
            std::ranges::count(topology.instances, hosts[index()], &Instance::host) > 0;
   }
 
-  // Whether that gateway has been heard, and has a build from before format 13.
-  [[nodiscard]] bool is_of_first_format(NodeId gateway) const {
-    return endpoint.speaks({gateway}, first_format) && !endpoint.speaks({gateway}, 13);
-  }
-
   // Whether a build with `laws` would step as this one does. Two that both lack the law do: they
   // agree that it is missing, and can then be given another.
   [[nodiscard]] bool computes_alike(Hash law, const LawFingerprints& laws) const {

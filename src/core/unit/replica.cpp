@@ -264,6 +264,7 @@ Note Replica::write_note(const Outlook& replica) const {
                      std::ranges::all_of(state.membership.members, &Member::present);
   note.is_run_saved = !state.is_run_saved && replica.count_disks(state.seated, has_run) >= 2 &&
                       run_checks_.may_admit(replica);
+  note.refutes_run = run_checks_.must_refute(replica);
   orders_.write(note, replica, state);
   if (!note.drain) reconfiguration_.write(note, replica, state);
   if (requests_.is_empty()) return note;
@@ -357,7 +358,9 @@ void Replica::send_heartbeats(const Outlook& replica) {
       .laws = follower_.has_state() && is_assigned_ ? LawFingerprints{} : build_.laws,
       .generations = persister_.recent_generations(),
       .last_key_use = persister_.log().keys().last_use,
-      .is_run_disputed = {is_deciding() && run_checks_.is_disputed()}};
+      .is_run_disputed = {is_deciding() && run_checks_.is_disputed()},
+      .checked_run = run_checks_.run(),
+      .run_cleared_by = run_checks_.cleared()};
   if (endpoint_.learner()) output_.outbox.post_to_learner(heartbeat);
 
   const std::optional<ReplicaIndex> giver = follower_.choose_giver(replica);

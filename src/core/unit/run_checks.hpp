@@ -2,8 +2,10 @@
 // (core/actuator/proof.hpp). So before a restarted turbine obeys anything, its replicas ask the
 // gateways in their reports, and the leader does not yet note that the run is saved.
 //
-// A gateway that has seen such a stop *disputes* the run, until its request has made the turbine
-// latch again. One that says nothing for 0.3 s counts as dead, so no restart needs a gateway.
+// A gateway *clears* the run, or *disputes* it until its request has made the turbine latch again.
+// Silence is no vouch. If the turbine's proof lay on a disk, which may be an old one, and a gateway
+// says nothing for 5 s, the unit refutes the run and the turbine latches `unproven`. Retained memory
+// cannot be old, so a turbine whose process has only crashed waits just 0.3 s, and needs no gateway.
 #pragma once
 
 #include <algorithm>
@@ -16,10 +18,12 @@ namespace tidal {
 
 class RunChecks {
  public:
+  static constexpr Duration patience = 5s;
+
   void add(GatewayIndex gateway, const RunCheck& check) {
     if (gateway >= limits::gateways || check.run != run_ || !is_open_) return;
-    wakes_left_[gateway] = check.has_lost_latch ? dispute_wakes : 0;
-    check.has_lost_latch ? disputing_.insert(gateway) : disputing_.erase(gateway);
+    dispute_wakes_left_[gateway] = check.has_lost_latch ? dispute_wakes : 0;
+    check.has_lost_latch ? cleared_.erase(gateway) : cleared_.insert(gateway);
   }
 
   // Call once in each cycle, with the state that the replica votes for.
@@ -29,48 +33,81 @@ class RunChecks {
     is_open_ = !state.is_run_saved && run != RunId{} && turbine.accepted_cycle == Cycle{} &&
                !turbine.latch.needs_restart();
     if (!is_open_) return;
-    if (std::exchange(run_, run) != run) begin(replica, state.setpoint_state.seal);
-    for (GatewayIndex gateway = 0; gateway < limits::gateways; ++gateway) {
-      int& left = wakes_left_[gateway];
-      if (left > 0 && --left == 0) disputing_.erase(gateway);
+    if (std::exchange(run_, run) != run) begin(replica);
+    is_retained_ = turbine.has_retained_proof;
+    waited_wakes_ = std::min(waited_wakes_ + 1, least_wakes_for_a_disk);
+    for (int& left : dispute_wakes_left_) left = std::max(left - 1, 0);
+    excuse_those_that_hold(state.setpoint_state.seal);
+    // This replica may be cut off from a gateway that a peer hears.
+    for (const ReplicaIndex peer : replica.topology.peers) {
+      const Heartbeat& heard = replica.heard.from(peer);
+      if (heard.checked_run == run_) cleared_.bits |= heard.run_cleared_by.without(disputing()).bits;
     }
   }
 
-  [[nodiscard]] bool awaits_a_gateway() const {
-    return is_open_ && std::ranges::max(wakes_left_) > 0;
-  }
-  [[nodiscard]] bool is_disputed() const { return is_open_ && !disputing_.empty(); }
+  [[nodiscard]] RunId run() const { return run_; }
+  [[nodiscard]] GatewaySet cleared() const { return cleared_; }
+  [[nodiscard]] bool is_disputed() const { return is_open_ && !disputing().empty(); }
 
-  // The leader may be cut off from the gateway that a peer hears.
+  [[nodiscard]] bool awaits_a_gateway() const {
+    const bool needs_none = is_retained_ && waited_wakes_ >= wakes_for_memory;
+    return is_disputed() || (is_open_ && !needs_none && !asked_.without(cleared_).empty());
+  }
+
   [[nodiscard]] bool may_admit(const Outlook& replica) const {
-    const auto disputes = [&](ReplicaIndex peer) {
-      return replica.heard.from(peer).is_run_disputed.value;
-    };
-    return !awaits_a_gateway() && std::ranges::none_of(replica.topology.peers, disputes);
+    return !awaits_a_gateway() && !is_disputed_at_a_peer(replica);
+  }
+
+  // A gateway that disputes the run is left to refute it, since it also records why.
+  [[nodiscard]] bool must_refute(const Outlook& replica) const {
+    return awaits_a_gateway() && !is_disputed() && !is_disputed_at_a_peer(replica) &&
+           waited_wakes_ >= least_wakes_for_a_disk &&
+           replica.now - began_ >= patience;
   }
 
  private:
-  static constexpr int patience_wakes = 3 * limits::report_period_cycles;
+  static constexpr int wakes_for_memory = 3 * limits::report_period_cycles;
+  // Time in which this replica was paused is no gateway's silence.
+  static constexpr int least_wakes_for_a_disk = 10 * limits::report_period_cycles;
   static constexpr int dispute_wakes = 500;  // its gateway may stall as it saves the audit entry
 
-  // A gateway that has yet to vouch for a hold looks for a lost stop anyway. One of format 12 knows
-  // no such question.
-  void begin(const Outlook& replica, const Seal& seal) {
-    wakes_left_ = {};
-    disputing_ = {};
+  void begin(const Outlook& replica) {
+    began_ = replica.now;
+    waited_wakes_ = 0;
+    dispute_wakes_left_ = {};
+    asked_ = cleared_ = {};
     for (const NodeId each : replica.topology.gateways) {
-      const auto gateway = static_cast<GatewayIndex>(each.unit);
-      if (gateway >= limits::gateways || replica.is_of_first_format(each)) continue;
-      const bool is_yet_to_vouch =
-          seal.is_held && seal.owes(gateway) && !seal.vouched.contains(gateway);
-      if (!is_yet_to_vouch) wakes_left_[gateway] = patience_wakes;
+      if (each.unit < limits::gateways) asked_.insert(static_cast<GatewayIndex>(each.unit));
     }
+  }
+
+  // A hold does not end before such a gateway has looked for a lost stop, or is left out by name.
+  void excuse_those_that_hold(const Seal& seal) {
+    if (seal.is_held) asked_ = asked_.without(seal.owed_to.without(seal.vouched));
+  }
+
+  [[nodiscard]] GatewaySet disputing() const {
+    GatewaySet gateways;
+    for (GatewayIndex each = 0; each < limits::gateways; ++each) {
+      if (dispute_wakes_left_[each] > 0) gateways.insert(each);
+    }
+    return gateways;
+  }
+
+  [[nodiscard]] static bool is_disputed_at_a_peer(const Outlook& replica) {
+    return std::ranges::any_of(replica.topology.peers, [&](ReplicaIndex peer) {
+      return replica.heard.from(peer).is_run_disputed.value;
+    });
   }
 
   RunId run_{};
   bool is_open_ = false;  // that run awaits its admission
-  GatewaySet disputing_;
-  std::array<int, limits::gateways> wakes_left_{};
+  bool is_retained_ = false;
+  LocalTime began_;
+  int waited_wakes_ = 0;
+  GatewaySet asked_;
+  GatewaySet cleared_;
+  std::array<int, limits::gateways> dispute_wakes_left_{};
 };
 
 }  // namespace tidal

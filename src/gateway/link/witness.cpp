@@ -94,8 +94,9 @@ bool reaches(const Lineage& lineage, HistoryPoint point) {
 }
 
 // No unit descends from all that an entry has gathered from two branches.
+constexpr HistoryPoint on_no_branch{GenerationId{UINT32_MAX}, Mark{UINT64_MAX}};
+
 void note_addition(WitnessEntry& entry, const SealedState& state, const DescentLinks& links) {
-  constexpr HistoryPoint on_no_branch{GenerationId{UINT32_MAX}, Mark{UINT64_MAX}};
   entry.added_in = links.has_passed(state, entry.added_in) ? state.point() : on_no_branch;
 }
 
@@ -112,18 +113,25 @@ bool may_have_new_orders(const SealedState& state, const WitnessEntry& entry) {
   return state.seal.top > entry.seal.top + objections || has_taken_an_order;
 }
 
-void add_to(WitnessEntry& entry, const SealedState& state, const DescentLinks& links) {
-  Locks others = state.values.locks.held;
+void add_locks(WitnessEntry& entry, Locks others) {
   others.erase_if([&](LockId id) { return entry.values.locks.holds(id); });
   const bool has_overflowed =
       entry.added.full() && std::ranges::count(entry.added, displaced_holders) > 0;
   if (!has_overflowed) add_holders(entry.added, others);
+}
+
+void add_stop_and_limits(Setpoints& kept, const Setpoints& shown) {
+  kept.run = kept.run && shown.run;
+  kept.power_limit_w = std::min(kept.power_limit_w, shown.power_limit_w);
+  kept.speed_limit_urad_s = std::min(kept.speed_limit_urad_s, shown.speed_limit_urad_s);
+}
+
+void add_to(WitnessEntry& entry, const SealedState& state, const DescentLinks& links) {
+  add_locks(entry, state.values.locks.held);
   if (may_have_new_orders(state, entry)) {
     Setpoints& kept = entry.values.setpoints;
     const Setpoints& shown = state.values.setpoints;
-    kept.run = kept.run && shown.run;
-    kept.power_limit_w = std::min(kept.power_limit_w, shown.power_limit_w);
-    kept.speed_limit_urad_s = std::min(kept.speed_limit_urad_s, shown.speed_limit_urad_s);
+    add_stop_and_limits(kept, shown);
     Change retuned{.tuning = shown.tuning, .tuned_for = shown.tuned_for};
     clear(retuned.tuning, ~unsigned{state.seal.newly_retuned});
     kept = with({kept}, retuned).setpoints;
@@ -165,7 +173,66 @@ bool has_turbine_saved_locks(const Report& report) {
          report.sample.cycle > turbine.locks.changed + saving_cycles;
 }
 
+// It was made of no state that this gateway or another has accepted. It may still have the values of
+// a unit that is held for a forgotten objection.
+bool is_blank(const WitnessEntry& entry) {
+  return !entry.is_inherited && entry.taken_in == HistoryPoint{} && entry.seal.top == Mark{};
+}
+
+bool has_values(const WitnessEntry& entry) {
+  return !is_blank(entry) || entry.values != VersionedSetpoints{} || !entry.added.empty();
+}
+
+// A note that is older than its entry may be about an earlier latch.
+LatchNote latch_note_of(const WitnessEntry& entry, const WitnessNote& note) {
+  return reaches(note.lineage, entry.taken_in) ? note.latch : LatchNote{};
+}
+
+bool has_restrictions_of(const WitnessEntry& other, const WitnessEntry& own) {
+  SealedState state{.values = other.values, .law = other.law};
+  state.values.locks.held = other.locks();
+  if (own.is_inherited) return !lacks_a_lock(state, own);
+  const bool lacks_the_stop = other.values.setpoints.run && !own.values.setpoints.run;
+  return has_values(other) && !other.is_inherited && !lacks_the_stop && !lacks_a_value(state, own);
+}
+
+bool has_passed(const WitnessCopy& copy, HistoryPoint point) {
+  return point != HistoryPoint{} && reaches(up_to(copy.entry.taken_in, copy.note.lineage), point);
+}
+
+bool has_orders_of(const WitnessCopy& other, const WitnessCopy& own) {
+  const WitnessEntry& entry = own.entry;
+  if (!has_values(entry)) return true;
+  const bool is_later = has_passed(other, entry.taken_in);
+  if (is_later && (entry.added_in == HistoryPoint{} || has_passed(other, entry.added_in)))
+    return true;
+  return (is_later || other.entry.seal.top >= entry.seal.top) &&
+         has_restrictions_of(other.entry, entry);
+}
+
+// A unit takes a step only on a sample. So a gateway with a later entry has seen the turbine since,
+// and has the latch too unless that has ended. Only a run that the unit never saved can lose one.
+bool has_latch_of(const WitnessCopy& other, const WitnessCopy& own) {
+  const StopCause cause = own.entry.latched;
+  if (cause == StopCause::none || cause == other.entry.latched) return true;
+  if (other.entry.latched != StopCause::none) return cause == StopCause::unproven;
+  return has_passed(other, own.entry.taken_in) && other.entry.taken_in != own.entry.taken_in &&
+         !own.note.latch.is_run_unsaved;
+}
+
+// For two entries of which neither has all that the other has.
+void unite(WitnessEntry& entry, const WitnessEntry& other) {
+  add_locks(entry, other.locks());
+  if (!other.is_inherited) add_stop_and_limits(entry.values.setpoints, other.values.setpoints);
+  entry.seal.top = std::max(entry.seal.top, other.seal.top);
+  entry.added_in = on_no_branch;
+}
+
 }  // namespace
+
+bool covers(const WitnessCopy& other, const WitnessCopy& own) {
+  return has_orders_of(other, own) && has_latch_of(other, own);
+}
 
 Locks WitnessEntry::locks() const {
   Locks all = added;
@@ -265,6 +332,7 @@ void Witness::record(Unit& unit, const SealedState& state) {
              .configured = state.configured,
              .latched = entry.latched,
              .taken_in = state.point()};
+    unit.is_copied = false;
     if (unit.of_present.of.generation == entry.taken_in.generation) unit.of_entry = unit.of_present;
     if (has_only_waited(state) && unit.checked_generation == state.values.generation_id) {
       entry.seal.top = std::max(before.seal.top, unit.checked_top);
@@ -298,11 +366,23 @@ bool Witness::objects(TurbineId turbine) const {
   return (is_asked && is_behind(unit.decided, unit)) || (seal.owes(self_) && has_lost_latch(unit));
 }
 
-// A gateway that has lost its disk must not withdraw an objection before an engineer has looked.
+// A gateway that has lost its disk must not withdraw an objection, unless an engineer has given up
+// what it knew, or has had the unit take what another gateway witnessed.
 bool Witness::has_forgotten_its_objection(const Unit& unit) const {
   const Seal& seal = unit.decided.seal;
   const bool is_confirmed = seal.round % Seal::rounds_per_hold != 0;
-  return seal.objected.contains(self_) && !unit.has_objected && !is_confirmed;
+  return seal.objected.contains(self_) && !unit.has_objected &&
+         !(is_confirmed && seal.spoken_for.contains(self_));
+}
+
+// A gateway that has vouched, or was left out, has nothing for which the unit should wait.
+bool Witness::awaits_a_copy(const Unit& unit) const {
+  return (is_blank(unit.entry) || unit.is_copied) &&
+         !uncopied_.without(unit.decided.seal.vouched).empty();
+}
+
+bool Witness::can_speak_for_itself(TurbineId turbine) const {
+  return is_loaded_ && (objects(turbine) || !has_forgotten_its_objection(of(turbine)));
 }
 
 std::optional<Testimony> Witness::testimony(TurbineId turbine, LocalTime now,
@@ -321,7 +401,7 @@ std::optional<Testimony> Witness::testimony(TurbineId turbine, LocalTime now,
     testimony.confirmation = {objects(turbine) ? unit.entry.seal : Seal{}, unit.order->left_out,
                               objects(turbine) && unit.latch.is_absent(),
                               objects(turbine) ? unit.entry.taken_in : HistoryPoint{}};
-  } else if (is_loaded_ && !has_forgotten_its_objection(unit)) {
+  } else if (can_speak_for_itself(turbine) && (objects(turbine) || !awaits_a_copy(unit))) {
     testimony.objects = objects(turbine);
     testimony.keeps_held = !testimony.objects && !may_release;
   } else {
@@ -362,15 +442,14 @@ void Witness::on_saved(NodeId replica, const SealedState& state) {
   record(unit, *newest_first[1]);
 }
 
-// The newest ancestor comes first, as the link to it usually implies the rest. Before format 13 an
-// ancestry does not say which of its points a confirmation has joined.
-void Witness::note_descent(Unit& unit, Format format) {
+// The newest ancestor comes first, as the link to it usually implies the rest.
+void Witness::note_descent(Unit& unit) {
   const SealedState& state = unit.decided;
   const GenerationId present = state.values.generation_id;
   if (!state.seal.owes_any() || std::exchange(unit.linked, present) == present) return;
   unit.noted.clear();
   for (const HistoryPoint point : state.ancestry.points) {
-    const bool is_direct = format >= 13 && descends_directly_from(point, present, state.ancestry);
+    const bool is_direct = descends_directly_from(point, present, state.ancestry);
     unit.noted.insert(unit.noted.begin(), {state.point(), point, is_direct});
   }
 }
@@ -428,7 +507,7 @@ void Witness::on_sample(TurbineId turbine, const Report& report, bool is_decidin
   unit.has_objected |= objects(turbine);
   if (is_deciding && has_turbine_saved_locks(report) && add_unsaved_locks(unit)) ++changes_;
   const Format format = report.configuration.format;
-  if (is_deciding) note_descent(unit, format);
+  if (is_deciding) note_descent(unit);
   // A unit on empty disks begins in the newest format, which is no raise.
   const bool is_accepted = is_deciding && !report.seal.is_held && !report.seal.owes(self_);
   if (is_accepted && report.configuration_saved && format > std::max(unit.format, first_format)) {
@@ -482,12 +561,6 @@ std::optional<RunCheck> Witness::check_run(TurbineId turbine, const Report& repo
 bool Witness::runs_without_its_latch(TurbineId turbine) const {
   const Unit& unit = of(turbine);
   return !unit.decided.seal.is_held && !unit.decided.seal.owes(self_) && has_lost_latch(unit);
-}
-
-void Witness::on_switched_off(TurbineId turbine) {
-  update_latch(at(turbine), [](WatchedLatch& latch) {
-    if (latch.is_absent()) latch.forget();
-  });
 }
 
 // ---- An engineer's confirmation ----
@@ -561,7 +634,10 @@ bool Witness::confirm(TurbineId turbine, GenerationId generation, GatewaySet lef
   Unit& unit = at(turbine);
   const SealedState& decided = unit.decided;
   if (!decided.seal.is_held || decided.values.generation_id != generation) return false;
-  if (!is_ready_to_confirm(turbine, keep) || left_out.contains(self_) == is_loaded_) return false;
+  if (!is_ready_to_confirm(turbine, keep)) return false;
+  if (left_out.contains(self_) == can_speak_for_itself(turbine)) return false;
+  if (awaits_a_copy(unit) && !uncopied_.without(decided.seal.vouched).without(left_out).empty())
+    return false;
   unit.order = {generation, decided.seal.round, left_out, until, keep};
   return true;
 }
@@ -577,6 +653,52 @@ bool Witness::is_confirming(TurbineId turbine, LocalTime now) const {
          unit.order->round == unit.decided.seal.round && now <= unit.order->until;
 }
 
+// ---- Starting as a copy ----
+
+void Witness::expect_copies() {
+  uncopied_ = GatewaySet::first(gateways_);
+  uncopied_.erase(self_);
+}
+
+WitnessCopy Witness::copy_of(TurbineId turbine) const {
+  return {entry(turbine), note_of(of(turbine))};
+}
+
+void Witness::take_copies(GatewayIndex from, const WitnessCopies& copies) {
+  uncopied_.erase(from);
+  for (TurbineId turbine = 0; const WitnessCopy& copy : copies) {
+    if (began_empty(turbine)) take_copy(turbine, copy);
+    ++turbine;
+  }
+}
+
+// An entry that this gateway has since made of an accepted state stays. So does what it has seen of
+// the turbine's latch, but a turbine may be silent while its unit is heard.
+void Witness::take_copy(TurbineId turbine, const WitnessCopy& copy) {
+  Unit& unit = at(turbine);
+  const WitnessCopy before = copy_of(turbine);
+  const bool takes_entry =
+      (is_blank(unit.entry) || unit.is_copied) && !has_orders_of(before, copy);
+  if (takes_entry) {
+    unit.entry = copy.entry;
+    unit.of_entry = copy.note.lineage;
+    unit.is_copied = true;
+    // What the present unit has comes back as its disks are recorded again.
+    const bool is_of_present = is_blank(before.entry) && before.entry.values.generation_id ==
+                                                             unit.decided.values.generation_id;
+    if (!is_of_present && !has_orders_of(copy, before)) unite(unit.entry, before.entry);
+  }
+  if (copy.entry.latched != StopCause::none &&
+      (takes_entry || !unit.latch.is_sample_conclusive())) {
+    unit.latch.load(copy.entry.latched, latch_note_of(copy.entry, copy.note));
+  }
+  unit.entry.latched = unit.latch.cause();
+  unit.format = std::max(unit.format, copy.note.format.value);
+  unit.resumption = std::max(unit.resumption, copy.note.resumption.value);
+  if (unit.entry != before.entry || note_of(unit) != before.note) ++changes_;
+  if (takes_entry) record_again(turbine);
+}
+
 // ---- The disk and the clock ----
 
 void Witness::load(const WitnessEntries& entries, const WitnessNotes& notes) {
@@ -588,20 +710,21 @@ void Witness::load(const WitnessEntries& entries, const WitnessNotes& notes) {
     unit.of_entry = note.lineage;
     unit.format = note.format.value;
     unit.resumption = std::max(unit.resumption, note.resumption.value);
-    // A note that is older than its entry may be about an earlier latch.
-    const bool is_stale = !reaches(note.lineage, unit.entry.taken_in);
-    unit.latch.load(unit.entry.latched, is_stale ? LatchNote{} : note.latch);
+    unit.latch.load(unit.entry.latched, latch_note_of(unit.entry, note));
+    unit.began_empty = is_blank(unit.entry);
   }
   if (std::exchange(is_loaded_, true)) return;
   // An answer may be waiting for what the units have saved meanwhile.
-  for (TurbineId turbine = 0; const Unit& unit : units_) {
-    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-      const SealedState& disk = unit.disks[index];
-      if (disk.values != VersionedSetpoints{} && is_of_one_generation(disk, unit.decided)) {
-        on_saved({turbine, index}, disk);
-      }
+  for (TurbineId turbine = 0; turbine < units_.size(); ++turbine) record_again(turbine);
+}
+
+void Witness::record_again(TurbineId turbine) {
+  const Unit& unit = of(turbine);
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const SealedState& disk = unit.disks[index];
+    if (disk.values != VersionedSetpoints{} && is_of_one_generation(disk, unit.decided)) {
+      on_saved({turbine, index}, disk);
     }
-    ++turbine;
   }
 }
 
@@ -617,17 +740,19 @@ std::optional<WitnessEntries> Witness::next_save() {
   return entries;
 }
 
+// Only a latch's note names its entry, so that other turbines' orders need no second sync.
+WitnessNote Witness::note_of(const Unit& unit) {
+  const bool is_latched = unit.entry.latched != StopCause::none;
+  return {is_latched ? up_to(unit.entry.taken_in, unit.of_entry) : unit.of_entry,
+          unit.latch.note(),
+          {unit.format},
+          {unit.resumption}};
+}
+
 WitnessNotes Witness::notes() const {
   WitnessNotes notes;
   notes.reserve(units_.size());
-  for (const Unit& unit : units_) {
-    // Only a latch's note names its entry, so that other turbines' orders need no second sync.
-    const bool is_latched = unit.entry.latched != StopCause::none;
-    notes.push_back({is_latched ? up_to(unit.entry.taken_in, unit.of_entry) : unit.of_entry,
-                     unit.latch.note(),
-                     {unit.format},
-                     {unit.resumption}});
-  }
+  for (const Unit& unit : units_) notes.push_back(note_of(unit));
   return notes;
 }
 

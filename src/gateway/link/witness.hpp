@@ -16,6 +16,9 @@
 // starts by itself. The gateways' disks may be empty, or as old as the unit's ancestry and the
 // links of descent (descent_links.hpp) reach.
 //
+// A gateway with no entry for a turbine would vouch for anything. So it first asks the other
+// gateways, and starts as a copy of the one that has seen most (gateway/locks/witness_handover.hpp).
+//
 // This class touches no file and no clock. Its shell loads the entries once, and then saves them:
 //
 //   witness.load(entries)                 until then it neither vouches nor objects
@@ -77,6 +80,18 @@ struct WitnessNote {
 
 using WitnessNotes = std::vector<WitnessNote>;  // by turbine
 
+// All that a gateway keeps of one turbine, as it travels to another.
+struct WitnessCopy {
+  WitnessEntry entry;
+  WitnessNote note;
+};
+
+using WitnessCopies = std::vector<WitnessCopy>;  // by turbine
+
+// Whether nothing would be lost with `own`, while another gateway has `other`. That holds if the
+// other has followed the unit past all that `own` was made of, or has all the same restrictions.
+bool covers(const WitnessCopy& other, const WitnessCopy& own);
+
 // Which law and parameters a confirmation keeps, where the unit's differ from the entry's.
 enum class Keep : std::uint8_t { surely_later, witnessed, present };
 
@@ -107,6 +122,14 @@ class Witness {
   std::optional<WitnessEntries> next_save();
   [[nodiscard]] WitnessNotes notes() const;
   void save_finished(bool synced);
+
+  // A shell that can reach the other gateways calls this before `load`. It then gives each one's
+  // entries to `take_copies`, for as long as any turbine `began_empty`.
+  void expect_copies();
+  [[nodiscard]] GatewaySet uncopied() const { return uncopied_; }
+  [[nodiscard]] bool began_empty(TurbineId turbine) const { return of(turbine).began_empty; }
+  void take_copies(GatewayIndex from, const WitnessCopies& copies);
+  [[nodiscard]] WitnessCopy copy_of(TurbineId turbine) const;
 
   // These two count the changes of entries. One is on disk once the second has reached the first.
   [[nodiscard]] std::uint64_t changes() const { return changes_; }
@@ -166,14 +189,15 @@ class Witness {
   [[nodiscard]] std::optional<RunCheck> check_run(TurbineId turbine, const Report& report) const;
   // The turbine has lost a latch, and its unit takes no objection. A request must restore it.
   [[nodiscard]] bool runs_without_its_latch(TurbineId turbine) const;
-  // Before format 13 no request can, and a saved stop stands in for the latch.
-  void on_switched_off(TurbineId turbine);
 
   // ---- For an engineer ----
 
   // Whether the unit is held or owes this gateway, and is behind the entry or has lost a latch.
   [[nodiscard]] bool objects(TurbineId turbine) const;
   [[nodiscard]] const WitnessEntry& entry(TurbineId turbine) const { return of(turbine).entry; }
+
+  // False if it has not read its disk, or no longer knows why it objected to the unit.
+  [[nodiscard]] bool can_speak_for_itself(TurbineId turbine) const;
 
   // The order that gives a unit to which this gateway objects the witnessed locks, and any stop or
   // lower limit. None if it has them all. A turbine that has lost a latch is switched off too,
@@ -188,8 +212,8 @@ class Witness {
 
   // Has the testimonies carry an engineer's confirmation, until the unit takes it or `until`
   // passes. False unless this generation is held, there is nothing left to retake, and no law or
-  // parameter differs that the engineer does not keep. A gateway that has not loaded its entries
-  // can only leave itself out.
+  // parameter differs that the engineer does not keep. A gateway that cannot speak for itself
+  // must be among those that are left out.
   bool confirm(TurbineId turbine, GenerationId generation, GatewaySet left_out, LocalTime until,
                Keep keep = Keep::surely_later);
   // Ends the confirmation that was given this `until`, before its time.
@@ -224,6 +248,8 @@ class Witness {
     std::vector<DescentLink> noted;  // from that, and not yet among the links
     Format format = 0;
     Cycle resumption;
+    bool began_empty = true;      // its disk had no entry
+    bool is_copied = false;       // the entry is another gateway's, and no state has replaced it
     bool has_objected = false;    // since this gateway started
     GenerationId reported_in{};   // the last of which a deciding replica has reported
     GenerationId stopped_in{};    // the last that has shown a stop which was an order
@@ -243,7 +269,11 @@ class Witness {
   [[nodiscard]] bool is_behind(const SealedState& state, const Unit& unit) const;
   [[nodiscard]] bool has_forgotten_its_objection(const Unit& unit) const;
   bool add_unsaved_locks(Unit& unit) const;
-  static void note_descent(Unit& unit, Format format);
+  static void note_descent(Unit& unit);
+  [[nodiscard]] bool awaits_a_copy(const Unit& unit) const;
+  void take_copy(TurbineId turbine, const WitnessCopy& copy);
+  void record_again(TurbineId turbine);
+  [[nodiscard]] static WitnessNote note_of(const Unit& unit);
   void record(Unit& unit, const SealedState& state);
   Unit& at(TurbineId turbine);
   [[nodiscard]] const Unit& of(TurbineId turbine) const;
@@ -252,6 +282,7 @@ class Witness {
   GatewayIndex gateways_;
   bool is_loaded_ = false;
   bool has_save_failed_ = false;
+  GatewaySet uncopied_;
   std::vector<Unit> units_;
   Unit unheard_;  // stands for any beyond those
   std::uint64_t changes_ = 0;

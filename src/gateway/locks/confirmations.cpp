@@ -185,7 +185,7 @@ bool Confirmations::carry_on(ConfirmOrder& order, TurbineId turbine, TurbineProg
     return true;
   }
   GatewaySet left_out = order.left_out.without(view.seal.vouched);
-  if (witness_.is_loaded()) left_out.erase(witness_.self());
+  if (witness_.can_speak_for_itself(turbine)) left_out.erase(witness_.self());
   progress.is_sent = gateway_.confirm(turbine, present, left_out, order.deadline.at, order.keep);
   if (progress.is_sent) order.result.left_out.bits |= left_out.bits;
   return false;

@@ -104,10 +104,6 @@ void LostLatches::switch_off(TurbineId turbine) {
       AuditResult outcome = audit_result_of(result);
       outcome.detail = why + outcome.detail;
       conclude(outcome);
-      const bool is_saved = result.succeeded() || result.count(Reason::unwitnessed) > 0;
-      if (is_saved && gateway_.view().turbine(turbine, loop_.now()).configuration.format < 13) {
-        witness_.on_switched_off(turbine);
-      }
       next_stop_[turbine] = loop_.now() + stop_pause;
     });
   });

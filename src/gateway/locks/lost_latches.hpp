@@ -2,8 +2,8 @@
 // held (gateway/link/watched_latch.hpp).
 //
 // If an `unproven` stop has taken its place, only another gateway may have seen the cause. So each
-// gateway asks the others. One that gives no answer, being away or of a release that knows no such
-// question, is awaited unless a restart leaves it out by name.
+// gateway asks the others. One that gives no answer is awaited, unless a restart leaves it out by
+// name.
 //
 // If nothing has taken its place, the turbine would run, so it is switched off, and its unit makes
 // it latch again. But first the gateway catches up with its ledger, in which another may have noted

@@ -91,7 +91,7 @@ void WitnessKeeper::advance(bool has_ledger_opened, bool is_awaited) {
 }
 
 void WitnessKeeper::load(bool has_ledger_opened) {
-  using Found = std::optional<std::pair<WitnessEntries, WitnessNotes>>;
+  using Found = std::optional<WitnessPages>;
   const auto read = [this, has_ledger_opened]() -> Found {
     WitnessEntries entries = file_->load();
     if (has_ledger_opened || std::ranges::any_of(entries, is_own) || !exists(ledger_))
@@ -102,8 +102,12 @@ void WitnessKeeper::load(bool has_ledger_opened) {
       read,
       [this](const Found& found) {
         is_failing_ = false;
-        if (found) return witness_.load(found->first, found->second);
-        next_turn_ = loop_.now() + ledger_poll_period;
+        if (!found) {
+          next_turn_ = loop_.now() + ledger_poll_period;
+          return;
+        }
+        synced_ = std::make_shared<WitnessPages>(*found);
+        witness_.load(found->first, found->second);
       },
       [this](const std::string& why) {
         note_failure(why + "; until it can, it vouches for no cold start");
@@ -111,18 +115,24 @@ void WitnessKeeper::load(bool has_ledger_opened) {
 }
 
 void WitnessKeeper::save(WitnessEntries entries) {
-  if (!file_) return witness_.save_finished(true);
-  next_turn_ = loop_.now() + least_save_period;
-  const auto finish = [this](bool synced) {
+  const auto pages = std::make_shared<const WitnessPages>(std::move(entries), witness_.notes());
+  const auto finish = [this, pages](bool synced) {
     witness_.save_finished(synced);
     if (!synced) return note_failure("cannot save what it has witnessed; check its disk");
     is_failing_ = false;
+    synced_ = pages;
   };
+  if (!file_) return finish(true);
+  next_turn_ = loop_.now() + least_save_period;
   worker_.run(
-      [this, entries = std::move(entries), notes = witness_.notes()] {
-        return note_file_->save(notes) && file_->save(entries);
-      },
+      [this, pages] { return note_file_->save(pages->second) && file_->save(pages->first); },
       finish, [finish](const std::string& /*why*/) { finish(false); });
+}
+
+WitnessCopy WitnessKeeper::synced(TurbineId turbine) const {
+  const auto& [entries, notes] = *synced_;
+  return {turbine < entries.size() ? entries[turbine] : WitnessEntry{},
+          turbine < notes.size() ? notes[turbine] : WitnessNote{}};
 }
 
 void WitnessKeeper::note_failure(const std::string& why) {

@@ -1,9 +1,10 @@
 // The shell of the witness (gateway/link/witness.hpp): it loads and saves the entries, and decides
-// nothing. The files are this gateway's own, and are never replicated or merged.
+// nothing. Another gateway sees them only through witness_handover.hpp.
 #pragma once
 
 #include <deque>
 #include <filesystem>
+#include <memory>
 
 #include "gateway/http/event_loop.hpp"
 #include "gateway/link/witness.hpp"
@@ -67,7 +68,12 @@ class WitnessKeeper {
     return is_failing_ || witness_.saved_changes() == witness_.changes();
   }
 
+  // What the disk had when it was read, or last synced.
+  [[nodiscard]] WitnessCopy synced(TurbineId turbine) const;
+
  private:
+  using WitnessPages = std::pair<WitnessEntries, WitnessNotes>;
+
   void load(bool has_ledger_opened);
   void save(WitnessEntries entries);
   void note_failure(const std::string& why);
@@ -77,6 +83,7 @@ class WitnessKeeper {
   std::filesystem::path ledger_;
   std::optional<WitnessFile> file_;           // only the worker touches it
   std::optional<WitnessNoteFile> note_file_;  // likewise
+  std::shared_ptr<const WitnessPages> synced_ = std::make_shared<WitnessPages>();
   LocalTime next_turn_ = LocalTime::min();
   LocalTime last_idle_ = loop_.now();
   bool is_failing_ = false;

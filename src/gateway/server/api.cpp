@@ -51,6 +51,8 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
       credentials_(loop, ledgers_.accounts(), setup_.token),
       passwords_(loop, setup_.hash_cost),
       witness_keeper_(gateway.witness(), loop, setup_.folder),
+      handover_(gateway.witness(), witness_keeper_, gateway.view(), loop, ledgers_.accounts(),
+                setup_.transport),
       descent_(gateway.witness(), loop, ledgers_.accounts()),
       copies_(gateway.witness(), loop, setup_.transport),
       plans_(ledgers_.accounts(), setup_.schedule.config),
@@ -65,7 +67,8 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
       account_routes_(router_, credentials_, passwords_,
                       setup_.schedule.config.gateways.at(setup_.index).trusted_proxies),
       ledger_routes_(router_, ledgers_, setup_.schedule.config.gateways, setup_.index,
-                     {.has_all_energy = [this] { return backfill_.is_complete(); },
+                     {.has_all_copies =
+                          [this] { return backfill_.is_complete() && handover_.is_complete(); },
                       .is_failing = [this] { return is_disk_failing(); }}),
       order_routes_(router_, gateway, loop, ledgers_.keys(),
                     {static_cast<std::uint8_t>(setup_.index), setup_.schedule.gateways.size(),
@@ -125,25 +128,17 @@ bool Api::is_disk_failing() {
 
 void Api::leave() {
   for (const Ledgers::Named& each : ledgers_.all()) each.ledger.leave();
+  handover_.leave();
 }
 
 Departure Api::departure() {
   Departure worst = Departure::done;
   for (const Ledgers::Named& each : ledgers_.all())
     worst = std::min(worst, each.ledger.departure());
+  const Departure of_witness = handover_.departure();
   if (worst != Departure::done) return worst;
-  // The witness's entries are handed to no other gateway. Only a confirmation retakes them.
-  for (TurbineId turbine = 0; turbine < gateway_.view().turbines(); ++turbine) {
-    const bool may_lack_lock = gateway_.witness().entry(turbine).values.locks.is_locked() &&
-                               !gateway_.view().newest(turbine).locks.is_locked() &&
-                               !gateway_.view().numbers().is_retired(turbine);
-    if (!may_lack_lock && !gateway_.witness().objects(turbine)) continue;
-    log_error(
-        fmt::format("keep this disk until the locks of turbine {} are confirmed, as its unit may "
-                    "have lost what this gateway has witnessed",
-                    turbine));
-    return Departure::failed;
-  }
+  if (of_witness == Departure::failed) log_error(handover_.shortfall());
+  if (of_witness != Departure::done) return of_witness;
   return backfill_.has_only_copy() ? Departure::failed : worst;
 }
 
@@ -157,6 +152,7 @@ void Api::advance() {
   ledgers_.keys().advance();
   order_routes_.advance();
   witness_keeper_.advance(ledgers_.accounts().status().has_read_file(), copies_.is_any_awaited());
+  handover_.advance();
   copies_.advance();
   descent_.advance();
   lock_routes_.advance();

@@ -13,6 +13,7 @@
 #include "gateway/locks/routes.hpp"
 #include "gateway/locks/shared_descent.hpp"
 #include "gateway/locks/witness_file.hpp"
+#include "gateway/locks/witness_handover.hpp"
 #include "gateway/maintenance/routes.hpp"
 #include "gateway/monitoring/metrics.hpp"
 #include "gateway/monitoring/routes.hpp"
@@ -54,6 +55,7 @@ class Api {
 
   std::string answer_gateway(std::string_view message) {
     if (message.starts_with(AwaitedCopies::prefix)) return copies_.answer(message);
+    if (message.starts_with(WitnessHandover::prefix)) return handover_.answer(message);
     if (message.starts_with(LostLatches::prefix)) return lost_latches_.answer(message);
     return message.starts_with(EnergyBackfill::prefix) ? backfill_.answer(message)
                                                        : ledgers_.answer(message);
@@ -86,6 +88,7 @@ class Api {
   Credentials credentials_;
   PasswordHasher passwords_;
   WitnessKeeper witness_keeper_;
+  WitnessHandover handover_;
   SharedDescent descent_;
   AwaitedCopies copies_;
   KnownPlans plans_;

@@ -182,7 +182,7 @@ void LedgerRoutes::get_gateways(const Call& call) {
                     {"in_touch", is_in_touch}});
   }
   const bool has_ledgers = holds_for_all([](Ledger& it) { return it.status().is_complete(); });
-  const bool is_complete = has_ledgers && disk_.has_all_energy();
+  const bool is_complete = has_ledgers && disk_.has_all_copies();
   // A restart keeps every disk, so it need not wait the minutes that a long trail's scrub takes.
   const bool others_may_restart =
       holds_for_all([](Ledger& it) { return it.status().is_complete_if_intact(); });

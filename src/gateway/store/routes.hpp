@@ -38,7 +38,7 @@ class LedgerRoutes {
  public:
   // What the ledgers alone cannot tell of this gateway's disk.
   struct DiskFacts {
-    std::function<bool()> has_all_energy;
+    std::function<bool()> has_all_copies;
     std::function<bool()> is_failing;
   };
 

@@ -280,6 +280,7 @@ RunReport check(const RunInfo& run, const EvidenceReader& reader, Laws laws,
                      begins_late};
     unit_run.was_added = id + info.born_stopped >= info.turbines();
     unit_run.is_of_earlier_release = is_of_earlier_release(evidence);
+    unit_run.gateways = evidence.gateways;
     if (!info.has_one_clock()) unit_run.holes = find_holes(unit, info.timing, begins_late);
     return check_unit(id, unit_run, array.rejoins, {laws, libraries}, lacks_records);
   };

@@ -195,8 +195,12 @@ std::optional<TrueTime> deadline(const UnitRun& run, const Reintegration& reinte
   }
   if (decided && !dies_before_saving(run, faults, *decided))
     resumed = std::min(*decided, resumed.value_or(*decided));
-  return resumed ? std::optional{unit_can_save(run, faults, *resumed) + recovery_allowance}
-                 : std::nullopt;
+  if (!resumed) return std::nullopt;
+  TrueTime admitted = unit_can_save(run, faults, *resumed);
+  if (has_proof_from_disk(run, ended)) {
+    admitted = std::min(end_of_gateways_silence(run, admitted), admitted + patience_with_gateways);
+  }
+  return admitted + recovery_allowance;
 }
 
 // Stalls are observed, not injected, so a busy machine must not become a permanent excuse. A stall
@@ -402,6 +406,46 @@ Recorded<Fault> certain_part_of(const UnitRun& run, Recorded<Fault> fault) {
   fault.at = std::max(fault.at, first);
   if (whole->until) fault.until = std::max(fault.at, std::min(fault.until.value_or(last), last));
   return fault;
+}
+
+bool has_proof_from_disk(const UnitRun& run, TrueTime time) {
+  TrueTime admitted = TrueTime::min();
+  for (const Recorded<CommandRecord>& command : run.evidence.commands) {
+    if (command.at < time && is_timely_majority(command)) admitted = command.at;
+  }
+  return std::ranges::any_of(run.faults, [&](const Recorded<Fault>& fault) {
+    return fault.index == turbine_node_index && fault.kind == FaultKind::kill &&
+           fault.disk != DiskFate::keep && fault.until > admitted && fault.until <= time;
+  });
+}
+
+// A cut is recorded only at its target. A replica passes on what it hears, so its own cut can hide
+// a gateway only while another replica has a fault too.
+TrueTime end_of_gateways_silence(const UnitRun& run, TrueTime from) {
+  std::vector<std::pair<TrueTime, TrueTime>> silences;
+  const auto end_of = [&](const Fault& it) { return it.until.value_or(*run.info.judged_until); };
+  const auto hinders = [](const Fault& it) {
+    return !it.masked && !it.light_loss && it.kind != FaultKind::garbage;
+  };
+  for (const UnitEvidence& gateway : run.gateways) {
+    for (const Recorded<Fault>& fault : gateway.faults) {
+      if (hinders(fault)) silences.emplace_back(fault.at, end_of(fault));
+    }
+  }
+  for (const Recorded<Fault>& cut : run.faults) {
+    const bool is_of_links = cut.kind == FaultKind::cut || cut.kind == FaultKind::degrade;
+    if (!is_of_links || !hinders(cut) || cut.index == turbine_node_index) continue;
+    for (const Recorded<Fault>& other : run.faults) {
+      if (!hinders(other) || other.index == cut.index || other.index == turbine_node_index) continue;
+      const std::pair both{std::max(cut.at, other.at), std::min(end_of(cut), end_of(other))};
+      if (both.first < both.second) silences.push_back(both);
+    }
+  }
+  std::ranges::sort(silences);
+  for (const auto& [begin, end] : silences) {
+    if (begin <= from + recovery_allowance) from = std::max(from, end);
+  }
+  return from;
 }
 
 std::vector<Outage> find_outages(const UnitRun& run, const Reintegration& reintegration,

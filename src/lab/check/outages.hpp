@@ -57,6 +57,16 @@ CycleSet turbine_clock_faults(const UnitRun& run);
 // The cycles in which the plant's disk was bad, or may still have been busy with a slow save.
 CycleSet plant_cannot_save(const UnitRun& run);
 
+// A turbine whose proof lay on a disk obeys nothing until every gateway has answered its unit, and
+// latches `unproven` if one is silent for this long.
+inline constexpr Duration patience_with_gateways = 5s;
+
+// Whether the plant has lost its memory since it was last admitted before `time`.
+bool has_proof_from_disk(const UnitRun& run, TrueTime time);
+
+// Until when some gateway may have been out of the unit's reach, without a break since `from`.
+TrueTime end_of_gateways_silence(const UnitRun& run, TrueTime from);
+
 // Disk faults, sensor faults and garbage cause no outage: control must continue through them.
 std::vector<Outage> find_outages(const UnitRun& run, const Reintegration& reintegration,
                                  const CycleSet& served);

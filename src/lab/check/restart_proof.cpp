@@ -153,7 +153,10 @@ bool may_lack_proof(const UnitRun& run, Cycle stop) {
   }
   const TrueTime latched = run.timeline.start_of(stop + 1);
   return !surely_has_proof(run, kills_between(run, settled, latched)) ||
-         may_have_forgotten_runs(run, latched);
+         may_have_forgotten_runs(run, latched) ||
+         (has_proof_from_disk(run, latched - run.info.timing.cycle) &&
+          end_of_gateways_silence(run, latched - patience_with_gateways) + recovery_allowance >=
+              latched);
 }
 
 void check_plant_restarts(const UnitRun& run, Findings& findings) {

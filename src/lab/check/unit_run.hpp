@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "lab/check/host_history.hpp"
 #include "lab/check/timeline.hpp"
@@ -35,6 +36,7 @@ struct UnitRun {
   CycleSet holes;                      // in a site's records
   bool was_added = false;              // by a stage, and so was born stopped
   bool is_of_earlier_release = false;  // which had other steps, and laws with other inputs
+  std::span<const UnitEvidence> gateways{};
   HostHistory host_history{evidence};
   RecordList<Fault> faults = without_masked(host_history.effective_faults(evidence.faults));
 

@@ -14,6 +14,7 @@ PARAMETERS = {"integral_gain_per_s": 250}
 LEAD_CYCLES = 3  # a revision is shown from its decision, this long before it is in force
 CACHE_CYCLES = 5  # the status of the entire array may be 50 ms old
 STALE_CYCLES = 40
+GATEWAY_PATIENCE_CYCLES = 500  # for which a unit awaits a gateway's word on a proof from a disk
 GRACE_CYCLES = 4  # a turbine is still shown as commanded after missing this many
 START_DELAY_LIMIT = 15  # cycles from a request's expiry to its latest start
 REPORT_CYCLES = 10
@@ -218,11 +219,17 @@ def readings_on_record(turbine):
 
 
 def first_commands_after_kills(turbine):
-    """The cycles in which a turbine checks its proof, and so may latch as unproven."""
+    """The cycles in which a turbine checks its proof, or its unit has waited in vain for a gateway's word
+    on it, and so it may latch as unproven."""
     unsaved = sorted(row.cycle for row in turbine.commands if row.reason == "unsaved_run")
     starts = [begin for begin, _ in turbine.plant_kills + turbine.boots[1:]]
     after_kills = ([n for n in unsaved if n >= begin - SLACK] for begin in starts)
-    return {cycle for cycles in after_kills for cycle in cycles if cycle <= cycles[0] + SLACK}
+    return {
+        cycle
+        for cycles in after_kills
+        for cycle in cycles
+        if cycle <= cycles[0] + SLACK or cycle >= cycles[0] + GATEWAY_PATIENCE_CYCLES - SLACK
+    }
 
 
 def status_is_true(turbine):
