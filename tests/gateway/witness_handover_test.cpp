@@ -175,6 +175,7 @@ TEST_F(ReplacedGatewayDisks, ThatAreAllLostInAHoldConfirmOnlyIfTheyAreLeftOutByN
   for (const int gateway : {0, 1}) {
     const Json answer = confirm(gateway);
     EXPECT_EQ(answer["unknown"], Json({1}));
+    EXPECT_EQ(answer["forgotten"], Json({1}));
     EXPECT_EQ(answer["awaits_gateways"], Json({0, 1}));
   }
   EXPECT_EQ(confirm(0, {0})["awaits_gateways"], Json({1}));

@@ -382,7 +382,9 @@ bool Witness::awaits_a_copy(const Unit& unit) const {
 }
 
 bool Witness::can_speak_for_itself(TurbineId turbine) const {
-  return is_loaded_ && (objects(turbine) || !has_forgotten_its_objection(of(turbine)));
+  const Unit& unit = of(turbine);
+  return is_loaded_ && (!has_forgotten_its_objection(unit) || objects(turbine) ||
+                        unit.latch.may_be_lost(is_on_history_of_latch(unit)));
 }
 
 std::optional<Testimony> Witness::testimony(TurbineId turbine, LocalTime now,

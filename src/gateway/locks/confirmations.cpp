@@ -97,6 +97,7 @@ void Confirmations::post_confirmation(const Call& call) {
                       {"not_awaiting", result.not_awaiting},
                       {"unknown", result.unknown},
                       {"differences", result.differences},
+                      {"forgotten", result.forgotten},
                       {"awaits_gateways", numbers_in(result.awaited)},
                       {"without_gateways", numbers_in(result.left_out)}};
       conclude({result.unknown.empty() ? AuditOutcome::done : AuditOutcome::unknown, body.dump()});
@@ -180,7 +181,11 @@ bool Confirmations::carry_on(ConfirmOrder& order, TurbineId turbine, TurbineProg
     return !may_be_taken;
   }
   if (!is_its || progress.is_sent || !retake_all(order, turbine, progress)) return false;
-  if (order.keep != Keep::present && !difference_at(turbine, view).is_null()) {
+  const bool may_yet_copy =
+      witness_.began_empty(turbine) && !witness_.uncopied().without(order.left_out).empty();
+  const bool must_be_named = !witness_.can_speak_for_itself(turbine) && !may_yet_copy &&
+                             !order.left_out.contains(witness_.self()) && witness_.is_loaded();
+  if (must_be_named || (order.keep != Keep::present && !difference_at(turbine, view).is_null())) {
     give_up(order.result, turbine, view);
     return true;
   }
@@ -196,6 +201,8 @@ void Confirmations::give_up(ConfirmResult& result, TurbineId turbine,
   result.unknown.push_back(turbine);
   if (!view.awaits_locks) return;
   result.awaited.bits |= GatewaySet::first(witness_.gateways()).without(view.seal.vouched).bits;
+  if (witness_.is_loaded() && !witness_.can_speak_for_itself(turbine))
+    result.forgotten.push_back(turbine);
   Json difference = difference_at(turbine, view);
   if (!difference.is_null()) result.differences.push_back(std::move(difference));
 }

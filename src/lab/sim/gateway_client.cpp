@@ -91,6 +91,14 @@ void GatewayClient::confirm_locks(GatewayProcess& asked, TurbineId turbine, Gate
   asked.program().call(
       post("confirm-locks", body.dump()), [=, this, &asked](const HttpResponse& response) {
         const Json answer = Json::parse(*response.body, nullptr, false);
+        // One who is told that the gateway has forgotten its objection gives up what it knew.
+        const GatewayIndex self = asked.is_running() ? asked.witness().self() : 0;
+        if (answer.contains("forgotten") && !answer["forgotten"].empty() && asked.is_running() &&
+            !left_out.contains(self)) {
+          GatewaySet with_it = left_out;
+          with_it.insert(self);
+          return confirm_locks(asked, turbine, with_it);
+        }
         if (!answer.contains("differences") || answer["differences"].empty() || !asked.is_running())
           return;
         oracle_.witness.on_engineer(turbine, left_out);

@@ -128,7 +128,10 @@ class GatewayProcess final : public SimulatedProcess {
   [[nodiscard]] const gateway::ArrayView& view() const { return gateway_->view(); }
   [[nodiscard]] const gateway::Witness& witness() const { return gateway_->witness(); }
   void confirm(TurbineId turbine, GenerationId generation) {
-    gateway_->confirm(turbine, generation, {}, local_now() + 2s, gateway::Keep::present);
+    GatewaySet left_out;
+    if (witness().is_loaded() && !witness().can_speak_for_itself(turbine))
+      left_out.insert(witness().self());
+    gateway_->confirm(turbine, generation, left_out, local_now() + 2s, gateway::Keep::present);
   }
   gateway::KeyTable& keys() { return *keys_; }
   void store(const gateway::KeyClaim& claim);
