@@ -180,9 +180,10 @@ TEST_F(AGatewaysDisk, IsFailingWhileItsWitnessHangs) {
   remove(page);
   ASSERT_EQ(::mkfifo(page.c_str(), 0600), 0);
   machines[0].hung_workers = 1;
-  start(0);
+  start(0, /*waits=*/false);
   pass(6s);
   EXPECT_EQ(call(0, "GET", "gateways").body["disk"], "failing");
+  EXPECT_TRUE(is_current(0));
   const os::Descriptor pipe{::open(page.c_str(), O_RDWR | O_CLOEXEC)};
   kill(0);
 }

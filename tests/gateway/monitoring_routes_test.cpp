@@ -410,7 +410,7 @@ class ADrainOfAnUnusedHost : public MonitoringOfASpare {
       for_unit(id, [&](Replica& each) {
         Report& unit = each.report;
         if (!may_drain(unit.membership, asked, {true, true, true})) return;
-        apply_drain(unit.membership.drain, asked, unit.configuration.assignment.hosts, cycle(), 13);
+        apply_drain(unit.membership.drain, asked, unit.configuration.assignment.hosts, cycle());
         unit.membership.leader = asked.replica == 0 ? 1 : 0;
       });
     }

@@ -78,6 +78,7 @@ class RandomHistory {
     OrderNumbers taken_in;
     std::vector<GatewayDisk> copies{GatewayDisk{}};
     bool is_away = false;
+    bool has_lost_its_disk = false;
     GenerationId checked{};  // the last in which the unit owed it nothing
   };
 
@@ -134,6 +135,7 @@ class RandomHistory {
       copy_disk(at);
       const int copy = pick(at.copies.size());
       tell("gateway-disk", copy);
+      at.has_lost_its_disk |= copy + 1 < std::ssize(at.copies);
       reboot(at, at.copies[copy]);
     }
     const bool restores = goes_back_ && pick(3) == 0;
@@ -334,6 +336,10 @@ class RandomHistory {
     GatewaySet away;
     for (const Machine& each : gateways_) {
       if (each.is_away) away.insert(each.witness.self());
+    }
+    if (!witness.can_speak_for_itself(0)) {
+      expect(at.has_lost_its_disk, "a gateway that kept its disk must be left out");
+      away.insert(witness.self());
     }
     expect(witness.confirm(0, state().generation_id, away, now_ + 1s, keep), "not confirmed");
     talk(at);

@@ -1261,7 +1261,8 @@ TEST_F(AWitness, ThatLosesItsDiskWithdrawsNoObjection) {
   empty_disk_of(1);
   talk();
   ASSERT_TRUE(unit.is_held());
-  confirm_at(1);
+  EXPECT_FALSE(witnesses[1].confirm(0, state().generation_id, {}, now + 2s));
+  confirm_at(1, gateway_1);
   EXPECT_FALSE(unit.is_held());
 }
 

@@ -356,6 +356,16 @@ class AUnitWithAWitness : public AUnit {
     }
     ASSERT_TRUE(is_commanded());
   }
+  // The schedule has a second gateway. It has seen no stop, and clears every run.
+  void run(Duration span, const Rig::Network& network = Rig::delivers) {
+    for (; span > 0s; span -= 10ms) {
+      for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+        unit.perform(Forge{
+            .from = NodeId::gateway(1), .to = index, .message = RunCheck{sample.feedback.run}});
+      }
+      AUnit::run(10ms, network);
+    }
+  }
   // Returns how long after the run's first pair the turbine obeyed a command, or `limit`. With
   // no disk given, only its process has crashed.
   Duration restart_turbine(

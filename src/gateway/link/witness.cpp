@@ -376,9 +376,9 @@ bool Witness::has_forgotten_its_objection(const Unit& unit) const {
 }
 
 // A gateway that has vouched, or was left out, has nothing for which the unit should wait.
-bool Witness::awaits_a_copy(const Unit& unit) const {
+bool Witness::awaits_a_copy(const Unit& unit, GatewaySet left_out) const {
   return (is_blank(unit.entry) || unit.is_copied) &&
-         !uncopied_.without(unit.decided.seal.vouched).empty();
+         !uncopied_.without(unit.decided.seal.vouched).without(left_out).empty();
 }
 
 bool Witness::can_speak_for_itself(TurbineId turbine) const {
@@ -638,8 +638,7 @@ bool Witness::confirm(TurbineId turbine, GenerationId generation, GatewaySet lef
   if (!decided.seal.is_held || decided.values.generation_id != generation) return false;
   if (!is_ready_to_confirm(turbine, keep)) return false;
   if (left_out.contains(self_) == can_speak_for_itself(turbine)) return false;
-  if (awaits_a_copy(unit) && !uncopied_.without(decided.seal.vouched).without(left_out).empty())
-    return false;
+  if (!left_out.contains(self_) && awaits_a_copy(unit, left_out)) return false;
   unit.order = {generation, decided.seal.round, left_out, until, keep};
   return true;
 }

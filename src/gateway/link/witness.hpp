@@ -270,7 +270,7 @@ class Witness {
   [[nodiscard]] bool has_forgotten_its_objection(const Unit& unit) const;
   bool add_unsaved_locks(Unit& unit) const;
   static void note_descent(Unit& unit);
-  [[nodiscard]] bool awaits_a_copy(const Unit& unit) const;
+  [[nodiscard]] bool awaits_a_copy(const Unit& unit, GatewaySet left_out = {}) const;
   void take_copy(TurbineId turbine, const WitnessCopy& copy);
   void record_again(TurbineId turbine);
   [[nodiscard]] static WitnessNote note_of(const Unit& unit);
