@@ -16,6 +16,7 @@
 #include "os/store.hpp"
 #include "os/system.hpp"
 #include "record/run_info.hpp"
+#include "site/earlier_runs.hpp"
 #include "site/keys.hpp"
 #include "site/peer_probe.hpp"
 #include "site/secrets.hpp"
@@ -96,6 +97,18 @@ bool await_disk(const ShareOptions& options, const LaunchPlan& launch) {
   }
   os::notify_service_manager("STATUS=");
   return true;
+}
+
+// Brings what an earlier release or config has left in the data folder up to date.
+void take_over_disk(const LaunchPlan& launch) {
+  if (migration::has_old_stores(launch.data)) refuse_earlier_peers(launch);
+  mark_own_disk(launch);
+  migration::migrate_machine(launch.data);
+  const RunInfo next_run = describe_run("tidal host", RunKind::site, launch.schedule);
+  if (const auto earlier = set_other_run_aside(launch.run, next_run)) {
+    log_line(fmt::format("Records of other timing, ratings or signals are now in {}.",
+                         earlier->string()));
+  }
 }
 
 // The files are read here, and again after any wait, since a deployment may have replaced them.
@@ -296,9 +309,7 @@ bool run_share(const ShareOptions& options) try {
     if (!await_disk(options, start.launch)) return true;
     start = StartingShare{options};
   }
-  if (migration::has_old_stores(start.launch.data)) refuse_earlier_peers(start.launch);
-  mark_own_disk(start.launch);
-  migration::migrate_machine(start.launch.data);
+  take_over_disk(start.launch);
   return RunningShare{options.config, std::move(start)}.run();
 } catch (const os::AddressMissing& error) {
   throw std::runtime_error(error.what());
