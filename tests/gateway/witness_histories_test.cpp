@@ -28,8 +28,7 @@ enum Subject : std::uint8_t { lock_a, lock_b, stop, limit, tune_a, tune_b, law, 
 class RandomHistory {
  public:
   // With `keeps_links`, the gateways share a ledger that loses no link of descent.
-  explicit RandomHistory(std::uint64_t seed,
-                         bool keeps_links = false)
+  explicit RandomHistory(std::uint64_t seed, bool keeps_links = false)
       : random_(seed),
         count_(static_cast<GatewayIndex>(1 + seed % 3)),
         goes_back_(seed % 4 != 0),

@@ -63,6 +63,8 @@ class Rig {
   [[nodiscard]] TurbineDiskState turbine_disk(bool with_warning) const;
   // The rig has no gateway to confirm locks, so only replicas that start after this wait for one.
   void hold_for_locks() { holds_for_locks_ = true; }
+  // Likewise, they know of no gateway but the first.
+  void have_one_gateway() { has_one_gateway_ = true; }
   // Likewise, they take their unit for one that a stage has added.
   void count_as_added() { was_added_ = true; }
   // Likewise, for the turbine too.
@@ -138,6 +140,7 @@ class Rig {
   Duration clock_bound_ = schedule().config.timing.clock_bound;
   SignalTable signals_;
   bool holds_for_locks_ = false;
+  bool has_one_gateway_ = false;
   bool was_added_ = false;
   bool turbine_saves_ = true;
   std::optional<TurbineDiskState> other_turbine_disk_;  // for its next start

@@ -350,6 +350,7 @@ class AUnitWithAWitness : public AUnit {
  protected:
   void SetUp() override {
     unit.rig().hold_for_locks();
+    unit.rig().have_one_gateway();
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
       unit.perform(Restart{index});
       run(3s);
@@ -438,8 +439,8 @@ TEST_F(AUnitWithAWitness, StartsAfterAnOrderlyRestartThoughOnlyOneReplicaHearsTh
   unit.perform(Mute{gateway_node_index});
   const auto clear = [&] {
     ASSERT_NE(sample.feedback.run, before);
-    unit.perform(Forge{
-        .from = Insider::gateway_id, .to = hearer, .message = RunCheck{sample.feedback.run}});
+    unit.perform(
+        Forge{.from = Insider::gateway_id, .to = hearer, .message = RunCheck{sample.feedback.run}});
   };
   EXPECT_LE(restart_turbine(unit.rig().turbine_disk(true), 1s, clear), 350ms);
 }

@@ -86,7 +86,8 @@ std::string init_disk_command(const ShareOptions& options) {
 // start it again after a status of 2, and would fill the log after any other.
 bool await_disk(const ShareOptions& options, const LaunchPlan& launch) {
   const std::string why = fmt::format(
-      "Waiting, because {} is not this machine's disk. Mount the disk there. Only if it is mounted, "
+      "Waiting, because {} is not this machine's disk. Mount the disk there. Only if it is "
+      "mounted, "
       "and is new or emptied, run: {}",
       launch.data.string(), init_disk_command(options));
   log_line(why);
@@ -344,7 +345,8 @@ void init_disk(ShareOptions& options) {
 
 void add_init_disk_command(CLI::App& app) {
   auto options = std::make_shared<ShareOptions>();
-  auto* command = app.add_subcommand("init-disk", "Let this machine start on a new or emptied disk");
+  auto* command =
+      app.add_subcommand("init-disk", "Let this machine start on a new or emptied disk");
   add_share_options(*command, *options);
   command->footer(
       "Example: tidal init-disk --config /etc/tidal/array.toml --host 7\n\n"

@@ -19,8 +19,8 @@
 // The unit accepts an old proof if its disks have gone back with the turbine's, or if the stop
 // latched in a run that it never saw. A replica that saw the latch then has the unit *refute* the
 // run, before any command (core/unit/unsaved_latch.hpp). So does a gateway, which the unit asks
-// first, and so does a gateway's silence about a proof from a disk (core/unit/run_checks.hpp). If the
-// unit is held, that takes an engineer's confirmation. See gateway/link/watched_latch.hpp.
+// first, and so does a gateway's silence about a proof from a disk (core/unit/run_checks.hpp). If
+// the unit is held, that takes an engineer's confirmation. See gateway/link/watched_latch.hpp.
 #pragma once
 
 #include <algorithm>
@@ -37,8 +37,8 @@ using Runs = Bounded<RunId, 4>;
 struct Proof {
   Latch latch;
   Runs runs;
-  // A run has been admitted since the proof last lay on a disk. So a crash before the admission does
-  // not make a disk's proof pass for memory's.
+  // A run has been admitted since the proof last lay on a disk. So a crash before the admission
+  // does not make a disk's proof pass for memory's.
   bool was_admitted = false;
 
   friend bool operator==(const Proof&, const Proof&) = default;

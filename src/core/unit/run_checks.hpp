@@ -4,8 +4,9 @@
 //
 // A gateway *clears* the run, or *disputes* it until its request has made the turbine latch again.
 // Silence is no vouch. If the turbine's proof lay on a disk, which may be an old one, and a gateway
-// says nothing for 5 s, the unit refutes the run and the turbine latches `unproven`. Retained memory
-// cannot be old, so a turbine whose process has only crashed waits just 0.3 s, and needs no gateway.
+// says nothing for 5 s, the unit refutes the run and the turbine latches `unproven`. Retained
+// memory cannot be old, so a turbine whose process has only crashed waits just 0.3 s, and needs no
+// gateway.
 #pragma once
 
 #include <algorithm>
@@ -41,7 +42,8 @@ class RunChecks {
     // This replica may be cut off from a gateway that a peer hears.
     for (const ReplicaIndex peer : replica.topology.peers) {
       const Heartbeat& heard = replica.heard.from(peer);
-      if (heard.checked_run == run_) cleared_.bits |= heard.run_cleared_by.without(disputing()).bits;
+      if (heard.checked_run == run_)
+        cleared_.bits |= heard.run_cleared_by.without(disputing()).bits;
     }
   }
 
@@ -61,8 +63,7 @@ class RunChecks {
   // A gateway that disputes the run is left to refute it, since it also records why.
   [[nodiscard]] bool must_refute(const Outlook& replica) const {
     return awaits_a_gateway() && !is_disputed() && !is_disputed_at_a_peer(replica) &&
-           waited_wakes_ >= least_wakes_for_a_disk &&
-           replica.now - began_ >= patience;
+           waited_wakes_ >= least_wakes_for_a_disk && replica.now - began_ >= patience;
   }
 
  private:

@@ -173,8 +173,8 @@ bool has_turbine_saved_locks(const Report& report) {
          report.sample.cycle > turbine.locks.changed + saving_cycles;
 }
 
-// It was made of no state that this gateway or another has accepted. It may still have the values of
-// a unit that is held for a forgotten objection.
+// It was made of no state that this gateway or another has accepted. It may still have the values
+// of a unit that is held for a forgotten objection.
 bool is_blank(const WitnessEntry& entry) {
   return !entry.is_inherited && entry.taken_in == HistoryPoint{} && entry.seal.top == Mark{};
 }
@@ -678,8 +678,7 @@ void Witness::take_copies(GatewayIndex from, const WitnessCopies& copies) {
 void Witness::take_copy(TurbineId turbine, const WitnessCopy& copy) {
   Unit& unit = at(turbine);
   const WitnessCopy before = copy_of(turbine);
-  const bool takes_entry =
-      (is_blank(unit.entry) || unit.is_copied) && !has_orders_of(before, copy);
+  const bool takes_entry = (is_blank(unit.entry) || unit.is_copied) && !has_orders_of(before, copy);
   if (takes_entry) {
     unit.entry = copy.entry;
     unit.of_entry = copy.note.lineage;

@@ -17,7 +17,8 @@
 // links of descent (descent_links.hpp) reach.
 //
 // A gateway with no entry for a turbine would vouch for anything. So it first asks the other
-// gateways, and starts as a copy of the one that has seen most (gateway/locks/witness_handover.hpp).
+// gateways, and starts as a copy of the one that has seen most
+// (gateway/locks/witness_handover.hpp).
 //
 // This class touches no file and no clock. Its shell loads the entries once, and then saves them:
 //

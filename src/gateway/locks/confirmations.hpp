@@ -32,7 +32,7 @@ class Confirmations {
   struct ConfirmResult {
     std::vector<TurbineId> confirmed;
     std::vector<TurbineId> not_awaiting;
-    std::vector<TurbineId> unknown;  // still waiting, or not heard
+    std::vector<TurbineId> unknown;    // still waiting, or not heard
     std::vector<TurbineId> forgotten;  // of those: this gateway no longer knows why it objected
     GatewaySet left_out;
     GatewaySet awaited;  // by those that are still waiting

@@ -71,9 +71,8 @@ void WitnessHandover::advance() {
 
 void WitnessHandover::ask(WitnessSource& source) {
   source.due = LocalTime::max();
-  const Json question{{"first", source.fetched.size()},
-                      {"synced", source.wants_synced},
-                      {"format", newest_format}};
+  const Json question{
+      {"first", source.fetched.size()}, {"synced", source.wants_synced}, {"format", newest_format}};
   transport_(source.gateway, std::string{prefix} + question.dump(),
              std::bind_front(&WitnessHandover::take_page, this, std::ref(source)));
 }

@@ -2,8 +2,8 @@
 //
 // A gateway with no entry for a turbine asks every other gateway for theirs, and starts as a copy
 // (Witness::take_copies). A gateway that is leaving asks what the others have synced, and its disk
-// may go once that covers all its own entries. Neither needs any unit to be heard. A gateway answers
-// as soon as it has read its disk, so two empty ones do not wait for each other.
+// may go once that covers all its own entries. Neither needs any unit to be heard. A gateway
+// answers as soon as it has read its disk, so two empty ones do not wait for each other.
 #pragma once
 
 #include <map>

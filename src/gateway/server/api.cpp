@@ -66,10 +66,10 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
       router_(loop, credentials_, trail_, {setup_.schedule.config.gateways, setup_.index}),
       account_routes_(router_, credentials_, passwords_,
                       setup_.schedule.config.gateways.at(setup_.index).trusted_proxies),
-      ledger_routes_(router_, ledgers_, setup_.schedule.config.gateways, setup_.index,
-                     {.has_all_copies =
-                          [this] { return backfill_.is_complete() && handover_.is_complete(); },
-                      .is_failing = [this] { return is_disk_failing(); }}),
+      ledger_routes_(
+          router_, ledgers_, setup_.schedule.config.gateways, setup_.index,
+          {.has_all_copies = [this] { return backfill_.is_complete() && handover_.is_complete(); },
+           .is_failing = [this] { return is_disk_failing(); }}),
       order_routes_(router_, gateway, loop, ledgers_.keys(),
                     {static_cast<std::uint8_t>(setup_.index), setup_.schedule.gateways.size(),
                      gateway.view()},

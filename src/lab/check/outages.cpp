@@ -436,7 +436,8 @@ TrueTime end_of_gateways_silence(const UnitRun& run, TrueTime from) {
     const bool is_of_links = cut.kind == FaultKind::cut || cut.kind == FaultKind::degrade;
     if (!is_of_links || !hinders(cut) || cut.index == turbine_node_index) continue;
     for (const Recorded<Fault>& other : run.faults) {
-      if (!hinders(other) || other.index == cut.index || other.index == turbine_node_index) continue;
+      if (!hinders(other) || other.index == cut.index || other.index == turbine_node_index)
+        continue;
       const std::pair both{std::max(cut.at, other.at), std::min(end_of(cut), end_of(other))};
       if (both.first < both.second) silences.push_back(both);
     }

@@ -7,8 +7,8 @@
 
 namespace tidal::lab {
 
-// Whether the faults before this `unproven` stop can have left the turbine without a valid proof, or
-// with one from a disk about which a gateway was silent.
+// Whether the faults before this `unproven` stop can have left the turbine without a valid proof,
+// or with one from a disk about which a gateway was silent.
 bool may_lack_proof(const UnitRun& run, Cycle stop);
 
 // P6: a restart loses no latched stop, and a turbine without proof waits for an operator.

@@ -14,7 +14,8 @@
 
 namespace tidal {
 
-// Writes the markers of the share's machines, and syncs them. It changes no data. Throws InputError.
+// Writes the markers of the share's machines, and syncs them. It changes no data. Throws
+// InputError.
 void initialize_data_folder(const LaunchPlan& launch);
 
 // Whether the folder has neither the markers nor the share's data. That is false for a folder that

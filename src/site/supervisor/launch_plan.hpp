@@ -92,8 +92,8 @@ ProcessSpec lanes_spec(const std::vector<Instance>& replicas_of_host, const Laun
 ProcessSpec plant_spec(TurbineId turbine, const LaunchPlan& launch);  // of the one that runs it
 
 // A gateway's folder is named by its number, which changes when the config loses or gains an
-// earlier gateway. So the folder says whose it is. This finds the gateway's own under any number, or
-// else one under a number that the config no longer has.
+// earlier gateway. So the folder says whose it is. This finds the gateway's own under any number,
+// or else one under a number that the config no longer has.
 std::optional<std::filesystem::path> renumbered_folder_of(const ProcessSpec& gateway,
                                                           const Schedule& schedule);
 

@@ -7,8 +7,8 @@
 
 #include "law/installed_libraries.hpp"
 #include "os/clocks.hpp"
-#include "os/system.hpp"
 #include "os/store.hpp"
+#include "os/system.hpp"
 #include "os/this_build.hpp"
 
 namespace tidal {
