@@ -34,7 +34,7 @@ class OneReading : public testing::Test {
   OperatingPoint with_power(std::int32_t power_w) {
     view.sample.cycle = view.sample.cycle + 1;
     view.sample.sensors.power_w = power_w;
-    return *reader.read(view, reference_model, {.local = now, .cycle_length = 10ms})->point;
+    return reader.read(view, reference_model, {.local = now, .cycle_length = 10ms})->point;
   }
 
   static auto is(TimeCategory category, const std::map<LossCause, double>& lost = {}) {
@@ -221,15 +221,29 @@ TEST(PowerCurve, IsCloseToWhatAnUnlimitedTurbineProduces) {
 // ---- Two readings ----
 
 EnergyReading reading_at(Duration time, std::uint64_t meter_j, double power_w = 400'000) {
-  return {midnight + std::chrono::floor<UtcTime::duration>(time), Cycle{} + time / 10ms, meter_j,
-          OperatingPoint{.power_w = power_w}};
+  return {{midnight + std::chrono::floor<UtcTime::duration>(time), Cycle{} + time / 10ms, meter_j},
+          {.power_w = power_w},
+          false,
+          RunId{1}};
+}
+
+EnergyReading in_run(std::uint32_t run, std::optional<std::uint64_t> start_j,
+                     EnergyReading reading) {
+  reading.run = RunId{run};
+  reading.meter_at_start_j = start_j;
+  return reading;
+}
+
+EnergyTotals totals_of(const std::vector<EnergyReading>& readings) {
+  EnergyLog log{{}, rules};
+  log.record({{0, readings}}, readings.back().at);
+  EnergyTotals totals;
+  for (const EnergyRow& row : log.rows(one_day, midnight, midnight + 24h)) totals += row.totals;
+  return totals;
 }
 
 std::int64_t energy_between(std::uint64_t before_j, Duration span, std::uint64_t after_j) {
-  const EnergyReading before = reading_at(0s, before_j);
-  const EnergyReading after = reading_at(span, after_j);
-  return is_observed(before, after, rules) ? totals_between(before, after, rules).energy_j
-                                           : gap_between(0, before, after, rules).energy_j;
+  return totals_of({reading_at(0s, before_j), reading_at(span, after_j)}).energy_j;
 }
 
 TEST(Meter, IsBelievedOverThePowerSensor) {
@@ -244,63 +258,58 @@ TEST(Meter, PowerIsIntegratedWhereThereIsNoneOrItJumps) {
 }
 
 TEST(Meter, AfterAResetInAGapOnlyWhatItHasCountedSinceIsKnown) {
-  const EnergyTotals totals =
-      gap_between(0, reading_at(0s, 5'000'000'000), reading_at(1h, 9'000'000), rules).totals();
+  const EnergyTotals totals = totals_of({reading_at(0s, 5'000'000'000), reading_at(1h, 9'000'000)});
   EXPECT_EQ(totals.energy_j, 9'000'000);
   EXPECT_EQ(totals.metered_ms, 0);
 }
 
-// LOGBOOK-4.
-TEST_F(OneReading, AMeterFromAnOldDiskIsNotTakenForOneThatWasReset) {
-  const auto read_at = [&](Duration time, std::uint64_t meter_j) {
-    view.sample.cycle = Cycle{1} + time / 10ms;
-    view.sample.feedback.energy_j = meter_j;
-    const UtcTime utc = midnight + std::chrono::floor<UtcTime::duration>(time);
-    return reader.read(view, reference_model, {now + time, utc, {}, 10ms});
-  };
-  const EnergyReading before = read_at(0s, 9'000'000).value();
-  view.condition = Condition::silent;
-  read_at(1h, 0);
-  view.condition = Condition::commanded;
-  EXPECT_EQ(gap_between(0, before, read_at(1h + 1s, 2'000'000).value(), rules).energy_j, 0);
-  EXPECT_EQ(gap_between(0, before, read_at(1h + 9s, 2'000'000).value(), rules).energy_j, 2'000'000);
-  view.newest.version.generation = Cycle{} + 2h / 10ms;
-  EXPECT_EQ(gap_between(0, before, read_at(2h + 1s, 2'000'000).value(), rules).energy_j, 0);
-}
-
-// The turbine came back an hour ago, with an old disk or with none.
+// LOGBOOK-4. The turbine came back an hour ago, with an old disk or with none.
 TEST_F(OneReading, AMeterThatWentBackCountsFromItsStartThoughNoGatewaySawThat) {
-  const auto energy_since_start_at = [&](std::uint64_t start_j) {
+  const auto energy_since = [&](std::optional<std::uint64_t> start_j, std::uint64_t meter_j) {
     view.sample.cycle = view.sample.cycle + 1h / 10ms;
-    view.sample.feedback.energy_j = 2'000'000;
+    view.sample.feedback.run = RunId{2};
+    view.sample.feedback.energy_j = meter_j;
     view.sample.feedback.energy_at_start_j = {start_j};
     const auto after = reader.read(view, reference_model, {now, midnight + 1h, {}, 10ms});
-    return gap_between(0, reading_at(0s, 9'000'000), after.value(), rules).energy_j;
+    const EnergyTotals totals = totals_of({reading_at(0s, 9'000'000), after.value()});
+    EXPECT_EQ(totals.metered_ms, 0) << "the earlier run may have made more";
+    return totals.energy_j;
   };
-  EXPECT_EQ(energy_since_start_at(2'000'000), 0);
-  EXPECT_EQ(energy_since_start_at(1'500'000), 500'000);
-  EXPECT_EQ(energy_since_start_at(0), 2'000'000);
+  EXPECT_EQ(energy_since(2'000'000, 2'000'000), 0);
+  EXPECT_EQ(energy_since(1'500'000, 2'000'000), 500'000);
+  EXPECT_EQ(energy_since(0, 2'000'000), 2'000'000);
+  EXPECT_EQ(energy_since(3'000'000, 10'000'000), 7'000'000) << "it has passed its last reading";
+  EXPECT_EQ(energy_since(9'500'000, 10'000'000), 1'000'000) << "the earlier run made half of it";
+  EXPECT_EQ(energy_since(std::nullopt, 2'000'000), 0) << "it may be an old disk's";
 }
 
-// The open bug LOGBOOK-4. The turbine came back on an old disk an hour ago, and has stood since.
-TEST(Meter, DISABLED_OfFormat12FromAnOldDiskCountsNothingThoughNoGatewaySawItComeBack) {
-  EXPECT_EQ(energy_between(9'000'000, 1h, 2'000'000), 0);
+TEST(Meter, ThatComesBackFromANewerDiskCountsNothingTwice) {
+  EXPECT_EQ(totals_of({reading_at(0s, 1), reading_at(1h, 9'000'001),
+                       in_run(2, 2'000'000, reading_at(2h, 3'000'000)),
+                       in_run(3, 8'000'000, reading_at(3h, 8'000'000))})
+                .energy_j,
+            10'000'000);
+}
+
+TEST(Meter, CountsFromTheStartOfAFirstRunThatWasSeenBeforeItWasChecked) {
+  const EnergyTotals totals = totals_of({in_run(0, 7, reading_at(0s, 7)),
+                                         in_run(0, 7, reading_at(30s, 1'007)),
+                                         in_run(1, 7, reading_at(1h, 9'000'007))});
+  EXPECT_EQ(totals.energy_j, 9'000'000);
+  EXPECT_EQ(totals.observed_ms(), 30'000);
 }
 
 TEST(Meter, GoingBackToItsSavedValueIsNotTakenForAReset) {
   EXPECT_EQ(energy_between(1'000'000'000, 1h, 999'600'000), 0);
 }
 
-TEST(Meter, AJumpIsNotBelievedBecauseCyclesLeaptWhenTheSiteRestarted) {
-  EnergyReading after = reading_at(5s, 5'000'000 + 900 * 3'600'000ULL);
-  after.cycle = after.cycle + 1h / 10ms;
-  EXPECT_EQ(gap_between(0, reading_at(0s, 5'000'000), after, rules).energy_j, 0);
-}
-
-TEST(Meter, AJumpIsNotBelievedThoughTheSiteWasDownForPartOfTheLeap) {
-  EnergyReading after = reading_at(20min, 5'000'000 + 900 * 3'600'000ULL);
-  after.cycle = after.cycle + 40min / 10ms;
-  EXPECT_EQ(gap_between(0, reading_at(0s, 5'000'000), after, rules).energy_j, 0);
+TEST(Meter, AJumpIsNotBelievedThoughCyclesLeaptWhenTheSiteRestarted) {
+  constexpr std::uint64_t jumped_j = 5'000'000 + 900 * 3'600'000ULL;
+  for (const auto& [down, leap] : {std::pair<Duration, Duration>{5s, 1h}, {20min, 40min}}) {
+    EnergyReading after = in_run(2, jumped_j, reading_at(down, jumped_j));
+    after.cycle = after.cycle + leap / 10ms;
+    EXPECT_EQ(totals_of({reading_at(0s, 5'000'000), after}).energy_j, 0);
+  }
 }
 
 // A crashed plant is silent for about as long as readings may be apart. Gateways read at different
@@ -329,28 +338,36 @@ class EnergyOnDisk : public testing::Test {
  protected:
   using Json = nlohmann::ordered_json;
 
-  // The gateway's clock is `ahead`, and the meter has lost `lost_j` in restarts.
-  static void observe(EnergyLog& log, Duration from, Duration to, UtcTime::duration ahead = {},
-                      std::int64_t lost_j = 0) {
+  static std::uint64_t made_j(Duration time) { return 400'000 * std::max((time - 3h) / 1s, 0L); }
+
+  // The gateway's clock is `ahead`.
+  void observe(EnergyLog& log, Duration from, Duration to, UtcTime::duration ahead = {}) const {
     std::vector<EnergyReading> readings;
     for (Duration time = from; time <= to; time += 30s) {
-      readings.push_back(reading_at(time, 1 + 400'000 * std::max((time - 3h) / 1s, 0L) - lost_j));
+      readings.push_back(in_run(run, start_j, reading_at(time, 1 + made_j(time) - lost_j)));
       readings.back().at += ahead;
     }
     log.record({{0, readings}}, readings.back().at);
   }
 
-  static void backfill(EnergyLog& log, EnergyLog& other, PeriodLength length, UtcTime to) {
-    const UtcTime from = length == one_day ? UtcTime{} : first_detailed_day(to);
-    while (const auto period =
-               other.first_period(length, std::max(from, log.merged_until(1, length)), to)) {
-      log.merge(1, length, *period, to);
+  // The turbine's meter then lacks `more_lost_j`.
+  void restart_turbine(Duration time, std::uint64_t more_lost_j = 0) {
+    ++run;
+    lost_j += more_lost_j;
+    start_j = 1 + made_j(time) - lost_j;
+  }
+
+  static void backfill(EnergyLog& log, EnergyLog& other, std::uint16_t gateway = 1) {
+    for (bool is_last = false; !is_last;) {
+      const EnergyChanges changes =
+          changes_in(to_message(other.changes_after(log.mark_of(gateway))));
+      is_last = log.merge(gateway, changes, log.reopenings()) && changes.is_last;
     }
   }
 
-  void exchange(Duration until) {
-    backfill(own, other, ten_minutes, midnight + std::chrono::floor<UtcTime::duration>(until));
-    backfill(other, own, ten_minutes, midnight + std::chrono::floor<UtcTime::duration>(until));
+  void exchange() {
+    backfill(own, other);
+    backfill(other, own);
   }
 
   static double kwh(EnergyLog& log) { return report(log, midnight + 23h)["energy_kwh"]; }
@@ -363,6 +380,9 @@ class EnergyOnDisk : public testing::Test {
   ScratchFolder folder;
   EnergyLog own{folder / "energy.db", rules};
   EnergyLog other{{}, rules};
+  std::uint32_t run = 1;
+  std::uint64_t start_j = 1;
+  std::uint64_t lost_j = 0;
 };
 
 TEST(EnergyLogFile, IsSyncedAfterATurbinesFirstReadingUntilThatSucceeds) {
@@ -402,8 +422,7 @@ TEST_F(EnergyOnDisk, ARunningPeriodFromAClockThatIsAheadAddsNoTime) {
   observe(own, 4h, 4h + 2min);
   observe(other, 4h - 1min, 4h + 2min, /*ahead=*/30s);
   const UtcTime start = midnight + 4h;
-  own.merge(std::nullopt, ten_minutes,
-            other.first_period(ten_minutes, start, start + 10min).value(), start + 2min);
+  backfill(own, other);
   observe(own, 4h + 150s, 4h + 10min);
   EXPECT_EQ(own.rows(ten_minutes, start, start + 10min).at(0).totals.observed_ms(), 600'000);
 }
@@ -437,8 +456,7 @@ TEST_F(EnergyOnDisk, DaysAndMonthsAddUpAndOutliveTheDetail) {
   EXPECT_EQ(report(own, now, CalendarUnit::month)["steps"][1]["energy_kwh"], 400 * 24);
   EXPECT_EQ(report(own, now)["energy_kwh"], 400);
 
-  backfill(other, own, ten_minutes, now);
-  backfill(other, own, one_day, first_detailed_day(now));
+  backfill(other, own);
   EXPECT_EQ(report(other, now, CalendarUnit::year), year) << "at a gateway with a new disk";
 }
 
@@ -447,8 +465,8 @@ TEST_F(EnergyOnDisk, AGapThatAnotherGatewayFillsInPartKeepsTheMetersTotal) {
   observe(own, 6h + 5min, 7h);
   observe(other, 0h, 30min);
   observe(other, 4h + 5min, 7h);
-  backfill(own, other, ten_minutes, midnight + 7h);
-  backfill(other, own, ten_minutes, midnight + 7h);
+  backfill(own, other);
+  backfill(other, own);
   for (EnergyLog* log : {&own, &other}) {
     const Json day = report(*log, midnight + 7h);
     EXPECT_NEAR(day["energy_kwh"], 1'600, 0.001);
@@ -468,7 +486,7 @@ TEST_F(EnergyOnDisk, AGapBeforeAMeterHasCountedAnythingIsGivenNoEnergy) {
   observe_new_meter(own, 3h, 3h + 1min);
   observe_new_meter(own, 3h + 5min, 3h + 21min);
   observe_new_meter(other, 3h, 3h + 21min);
-  exchange(3h + 20min);
+  exchange();
   for (EnergyLog* log : {&own, &other}) EXPECT_NEAR(kwh(*log), 100, 0.001);
 }
 
@@ -477,8 +495,9 @@ TEST_F(EnergyOnDisk, APeriodGetsItsPartOfAnothersGapThatEndsInTheNext) {
   observe(own, 4h, 4h + 2min);
   observe(other, 4h, 4h + 5min);
   observe(other, 4h + 12min, 4h + 13min);
-  for (EnergyLog* log : {&own, &other}) observe(*log, 4h + 14min, 4h + 15min, {}, 400'000 * 720);
-  exchange(4h + 10min);
+  restart_turbine(4h + 14min, 400'000UL * 720);
+  for (EnergyLog* log : {&own, &other}) observe(*log, 4h + 14min, 4h + 15min);
+  exchange();
   for (EnergyLog* log : {&own, &other}) {
     EXPECT_NEAR(report(*log, midnight + 5h)["steps"][24]["energy_kwh"], 400 / 6.0, 0.01);
   }
@@ -486,8 +505,8 @@ TEST_F(EnergyOnDisk, APeriodGetsItsPartOfAnothersGapThatEndsInTheNext) {
 
 TEST_F(EnergyOnDisk, WhatWasCopiedWhileCutOffIsNotCountedAgainFromTheMeter) {
   observe(own, 0h, 1h);
-  observe(other, 0h, 6h);
-  backfill(own, other, ten_minutes, midnight + 5h);
+  observe(other, 0h, 5h);
+  backfill(own, other);
   observe(own, 5h + 5min, 6h);
   EXPECT_NEAR(report(own, midnight + 6h)["energy_kwh"], 1'200, 0.001);
   EXPECT_EQ(report(own, midnight + 6h)["gap_s"], 300);
@@ -495,7 +514,10 @@ TEST_F(EnergyOnDisk, WhatWasCopiedWhileCutOffIsNotCountedAgainFromTheMeter) {
 
 TEST_F(EnergyOnDisk, DetailGoesOnceThereAreEnoughNewerDays) {
   for (int day = 0; day <= 35; ++day) observe(own, day * 24h + 4h, day * 24h + 5h);
-  EXPECT_THAT(own.rows(ten_minutes, midnight, midnight + 48h), testing::IsEmpty());
+  for (const EnergyRow& row : own.rows(ten_minutes, midnight, midnight + 48h)) {
+    EXPECT_EQ(row.totals.energy_j, row.totals.gap_energy_j) << "only gaps are not stored";
+    EXPECT_EQ(row.totals.observed_ms(), 0);
+  }
   const Json month = report(own, midnight + 36 * 24h, CalendarUnit::month);
   EXPECT_NEAR(month["steps"][1]["energy_kwh"], 400 * 24, 0.001);
 }
@@ -509,12 +531,12 @@ TEST_F(EnergyOnDisk, AWallClockThatIsFarAheadErasesNothing) {
 }
 
 TEST_F(EnergyOnDisk, AnOutageKeepsItsEnergyOnceAClockThatWasWrongAtTheStartIsCorrected) {
-  observe(other, 3h, 8h);
+  observe(other, 3h, 6h);
   for (const auto ahead : {-48h, 48h, -57 * 365 * 24h, 400 * 24h}) {
     EnergyLog log{{}, rules};
     observe(log, 3h, 4h);
     observe(log, 7h, 7h, ahead);
-    if (ahead > 0h) backfill(log, other, ten_minutes, midnight + 6h);
+    if (ahead > 0h) backfill(log, other);
     observe(log, 7h + 30s, 8h);
     EXPECT_NEAR(kwh(log), 2'000, 3.5) << ahead.count();
   }
@@ -551,8 +573,8 @@ TEST_F(EnergyOnDisk, AnOutageKeepsItsEnergyThoughTheGatewayRestartsBeforeItsCloc
   }
 }
 
-// LISTED-16
-TEST_F(EnergyOnDisk, DISABLED_AnOutageKeepsItsEnergyThoughTheClockStartsOverAYearAhead) {
+// LISTED-16.
+TEST_F(EnergyOnDisk, AnOutageKeepsItsEnergyThoughTheClockStartsOverAYearAhead) {
   const auto file = folder / "far.db";
   EnergyLog first{file, rules};
   observe(first, 3h, 4h);
@@ -603,21 +625,24 @@ TEST_F(EnergyOnDisk, AClockThatIsWrongAtEveryStartMovesNothingThatWasDatedRightl
 // hour ahead, and a quick restart like its correction.
 TEST_F(EnergyOnDisk, TwoRestartsOfTheSiteAreNotTakenForAWrongClock) {
   observe(own, 3h, 5h);
+  restart_turbine(6h);
   observe(own, 6h, 6h + 5min, 1h);
+  restart_turbine(7h + 10min);
   observe(own, 7h + 10min, 8h);
   EXPECT_NEAR(report(own, midnight + 9h)["steps"][33]["energy_kwh"], 400 / 12.0, 0.001);
 }
 
 TEST_F(EnergyOnDisk, ANewDiskCatchesUpOnceAClockThatWasWrongAtItsStartIsCorrected) {
+  EnergyLog so_far{{}, rules};
+  observe(so_far, 3h, 6h);
   observe(other, 3h, 8h);
   for (const auto ahead :
        std::to_array<std::chrono::minutes>({-48h, 48h, -125min, -57 * 365 * 24h})) {
     EnergyLog log{{}, rules};
     observe(log, 7h, 7h, ahead);
-    backfill(log, other, ten_minutes,
-             midnight + std::min<std::chrono::minutes>(7h + ahead + 5min, 6h));
+    backfill(log, so_far, 2);
     observe(log, 7h + 30s, 8h);
-    backfill(log, other, ten_minutes, midnight + 8h);
+    backfill(log, other);
     EXPECT_NEAR(kwh(log), 2'000, 3.5) << ahead.count();
     EXPECT_NEAR(report(log, midnight + 8h)["steps"][29]["energy_kwh"], 400 / 6.0, 3.5);
   }
@@ -628,7 +653,7 @@ TEST_F(EnergyOnDisk, ANewDiskTakesNothingThatAClockMisdatedBeforeItWasCorrected)
   observe(other, 5h, 5h + 1min, -48h);
   observe(other, 5h + 90s, 8h);
   observe(own, 7h, 8h);
-  exchange(8h);
+  exchange();
   EXPECT_NEAR(kwh(own), 2'000, 0.001);
 }
 
@@ -641,12 +666,12 @@ TEST_F(EnergyOnDisk, AnOutageThatTheCyclesBearOutStaysWhenTheClockGoesWrongLater
 
 // The meter goes back by a second in the blackout, so only the gateway that returns late meters it.
 TEST_F(EnergyOnDisk, AGuessOfAGatewayThatReturnedLateIsNeverCopied) {
-  const std::int64_t lost_j = 400'000LL * 3'601;
   observe(own, 3h, 5h);
   observe(other, 3h, 5h);
-  observe(own, 6h, 8h, {}, lost_j);
-  observe(other, 7h + 5min, 8h, {}, lost_j);
-  exchange(8h);
+  restart_turbine(6h, 400'000UL * 3'601);
+  observe(own, 6h, 8h);
+  observe(other, 7h + 5min, 8h);
+  exchange();
   for (EnergyLog* log : {&own, &other}) EXPECT_NEAR(kwh(*log), 1'600, 0.2);
 }
 
@@ -654,7 +679,7 @@ TEST_F(EnergyOnDisk, ANewDiskTakesNoGuessForTimeThatItSawItself) {
   observe(other, 1h, 2h);
   observe(own, 3h, 6h);
   observe(other, 5h + 5min, 6h);
-  exchange(6h);
+  exchange();
   for (EnergyLog* log : {&own, &other}) EXPECT_NEAR(kwh(*log), 1'200, 0.001);
 }
 
@@ -662,18 +687,18 @@ TEST_F(EnergyOnDisk, AGapThatIsFilledBitByBitIsCountedOnce) {
   for (EnergyLog* log : {&own, &other}) observe(*log, 0h, 1h);
   observe(other, 3h, 4h + 8min);
   observe(own, 4h + 5min, 4h + 8min);
-  exchange(4h);
+  exchange();
   EXPECT_NEAR(kwh(own), 400 * 68 / 60.0, 0.001);
   for (EnergyLog* log : {&own, &other}) observe(*log, 4h + 510s, 5h);
-  exchange(5h);
+  exchange();
   EXPECT_NEAR(kwh(own), 800, 0.001);
   EXPECT_EQ(report(own, midnight + 5h), report(other, midnight + 5h));
 }
 
 TEST_F(EnergyOnDisk, AGatewayThatWasCutOffIsRightAsSoonAsItReadsAgain) {
   observe(own, 0h, 1h);
-  observe(other, 0h, 6h);
-  exchange(5h);
+  observe(other, 0h, 5h);
+  exchange();
   observe(own, 5h + 5min, 6h);
   EXPECT_NEAR(kwh(own), 1'200, 0.001);
 }
@@ -684,16 +709,17 @@ TEST_F(EnergyOnDisk, AnotherGatewaysWrongClockChangesNothingThatWasRead) {
   observe(other, 4h + 23min + 30s, 4h + 26min, -10min);
   observe(other, 4h + 26min + 30s, 5h);
   const Json before = report(own, midnight + 5h);
-  exchange(5h);
+  exchange();
   EXPECT_EQ(report(own, midnight + 5h), before);
   EXPECT_NEAR(kwh(other), 400, 0.001);
 }
 
 TEST_F(EnergyOnDisk, APeriodInWhichThePlantRestartedReachesANewDisk) {
   observe(other, 4h, 4h + 3min);
-  observe(other, 4h + 5min, 5h, {}, 400'000 * 121);
-  observe(own, 4h + 30min, 5h, {}, 400'000 * 121);
-  exchange(5h);
+  restart_turbine(4h + 5min, 400'000UL * 121);
+  observe(other, 4h + 5min, 5h);
+  observe(own, 4h + 30min, 5h);
+  exchange();
   EXPECT_EQ(report(own, midnight + 5h), report(other, midnight + 5h));
 }
 
@@ -701,13 +727,14 @@ TEST_F(EnergyOnDisk, APeriodInWhichThePlantRestartedReachesANewDisk) {
 TEST_F(EnergyOnDisk, NothingIsCountedTwiceWhenCyclesComeAgain) {
   for (EnergyLog* log : {&own, &other}) {
     observe(*log, 4h, 5h + 30s);
-    EnergyReading again = reading_at(5h - 30s, 1 + 400'000L * (7'200 - 30));
+    const std::uint64_t meter_j = 1 + made_j(5h - 30s);
+    EnergyReading again = in_run(2, meter_j, reading_at(5h - 30s, meter_j));
     again.at = midnight + 5h + 40s;
     again.follows_restart = true;
     log->record({{0, {again}}}, again.at);
   }
   const double before_kwh = kwh(own);
-  exchange(5h);
+  exchange();
   for (EnergyLog* log : {&own, &other}) EXPECT_EQ(kwh(*log), before_kwh);
 }
 
@@ -730,11 +757,7 @@ TEST(EnergyOfTwoGateways, AlwaysSumsToTheMeter) {
         const UtcTime now = reading.at += ahead.at(own);
         EnergyLog& log = logs.at(own);
         log.record({{0, {reading}}}, now);
-        while (const auto period =
-                   logs.at(1 - own).first_period(ten_minutes, log.merged_until(1, ten_minutes),
-                                                 start_of_period(now, ten_minutes))) {
-          log.merge(1, ten_minutes, *period, now);
-        }
+        log.merge(1, logs.at(1 - own).changes_after(log.mark_of(1)), 0);
       }
     }
     for (EnergyLog& log : logs) {
@@ -758,7 +781,7 @@ class TwoGapsInOnePeriod : public EnergyOnDisk {
         if (time <= from || time >= to) log->record({{0, {reading}}}, reading.at);
       }
     }
-    exchange(2h);
+    exchange();
     for (EnergyLog* log : {&own, &other}) {
       EXPECT_EQ(report(*log, midnight + 2h)["time_s"]["scheduled_maintenance"],
                 60 * minutes.size());
@@ -778,7 +801,7 @@ TEST_F(EnergyOnDisk, LossesWithoutAMeasuredFlowAreUnknownAtEveryGateway) {
     reading.point = OperatingPoint{.is_loss_unknown = true};
     own.record({{0, {reading}}}, reading.at);
   }
-  exchange(2h);
+  exchange();
   for (EnergyLog* log : {&own, &other}) {
     EXPECT_EQ(report(*log, midnight + 2h)["unknown_loss_s"], 30);
     EXPECT_TRUE(report(*log, midnight + 2h)["lost_kwh"]["fault"].is_null());
@@ -788,7 +811,8 @@ TEST_F(EnergyOnDisk, LossesWithoutAMeasuredFlowAreUnknownAtEveryGateway) {
 // LOGBOOK-3. The cycles and the meter begin again, and the cycles then leap past the first ones.
 TEST_F(EnergyOnDisk, EnergyFromBeforeTheCyclesWentBackFillsNoLaterGapThatHasItsCycles) {
   const auto read = [&](Duration time, std::uint64_t cycle, std::uint64_t meter_j, bool restarts) {
-    EnergyReading reading = reading_at(1h + time, meter_j);
+    run += restarts ? 1 : 0;
+    EnergyReading reading = in_run(run, 1, reading_at(1h + time, meter_j));
     reading.cycle = Cycle{cycle};
     reading.follows_restart = restarts;
     for (EnergyLog* log : {&own, &other}) log->record({{0, {reading}}}, reading.at);
@@ -799,7 +823,7 @@ TEST_F(EnergyOnDisk, EnergyFromBeforeTheCyclesWentBackFillsNoLaterGapThatHasItsC
   read(23s, 400, 1, false);
   read(26s, 360'400, 1, true);
   read(28s, 360'600, 1, false);
-  exchange(2h);
+  exchange();
   for (EnergyLog* log : {&own, &other}) {
     EXPECT_NEAR(kwh(*log), 1, 0.001);
     EXPECT_EQ(report(*log, midnight + 2h)["time_s"]["full_performance"], 20);
@@ -809,22 +833,20 @@ TEST_F(EnergyOnDisk, EnergyFromBeforeTheCyclesWentBackFillsNoLaterGapThatHasItsC
 // Every disk is lost at 6 h, and the cycles and the meter begin again at 8 h.
 class EnergyOfARebuiltSite : public EnergyOnDisk {
  protected:
-  static void run(EnergyLog& log, Duration start, Duration from, Duration to,
-                  std::int64_t power_w) {
+  // The run is named for the hour of its `start`, unless it is given.
+  static void watch(EnergyLog& log, Duration start, Duration from, Duration to,
+                    std::int64_t power_w, std::optional<std::uint32_t> id = {}) {
     std::vector<EnergyReading> readings;
     for (Duration time = from; time <= to; time += 30s) {
-      readings.push_back(reading_at(start + time, 1 + power_w * (time / 1s)));
+      readings.push_back(
+          in_run(id.value_or(start / 1h), 1, reading_at(start + time, 1 + power_w * (time / 1s))));
       readings.back().cycle = Cycle{100} + time / 10ms;
     }
     log.record({{0, readings}}, readings.back().at);
   }
 
-  static void restore(EnergyLog& log, EnergyLog& backup, UtcTime now) {
-    UtcTime from = midnight;
-    while (const auto period = backup.first_period(ten_minutes, from, now)) {
-      log.restore(ten_minutes, *period, now);
-      from = period->start + ten_minutes;
-    }
+  static void restore(EnergyLog& log, EnergyLog& backup) {
+    log.merge(records_in(to_message(backup.changes_after({}).records)));
   }
 };
 
@@ -835,36 +857,35 @@ TEST_F(EnergyOfARebuiltSite, ComesBackOnceFromABackupAndReachesANewGateway) {
       EnergyLog backup{{}, rules};
       EnergyLog rebuilt{{}, rules};
       EnergyLog replaced{{}, rules};
-      run(backup, 5h, old_first, 1h, 360'000);
-      run(rebuilt, 8h, 1min, age, 360'000);
+      watch(backup, 5h, old_first, 1h, 360'000);
+      watch(rebuilt, 8h, 1min, age, 360'000);
       const double expected = kwh(backup) + 6 * static_cast<double>(age.count());
-      const UtcTime now = midnight + 8h + age;
-      for (int count = 0; count < 2; ++count) restore(rebuilt, backup, now);
+      for (int count = 0; count < 2; ++count) restore(rebuilt, backup);
       EXPECT_NEAR(kwh(rebuilt), expected, 0.01);
-      run(replaced, 8h, age - 1min, age, 360'000);
-      backfill(replaced, rebuilt, ten_minutes, now + 10min);
+      watch(replaced, 8h, age - 1min, age, 360'000);
+      backfill(replaced, rebuilt);
       EXPECT_NEAR(kwh(replaced), expected, 0.01);
     }
   }
 }
 
-// The open bug LISTED-16. Both gateways have watched the same hour.
-TEST_F(EnergyOfARebuiltSite, DISABLED_IsNotFoundInABackupWhoseClockWasBehind) {
-  run(other, 5h, 0min, 1h, 360'000);
-  run(own, 8h, 0min, 1h, 360'000);
-  restore(own, other, midnight + 9h);
+// LISTED-16. Both gateways have watched the same hour.
+TEST_F(EnergyOfARebuiltSite, IsNotFoundInABackupWhoseClockWasBehind) {
+  watch(other, 5h, 0min, 1h, 360'000, 8);
+  watch(own, 8h, 0min, 1h, 360'000);
+  restore(own, other);
   EXPECT_NEAR(kwh(own), 360, 0.01);
 }
 
 TEST_F(EnergyOfARebuiltSite, ReachesANewGatewayThoughTheMeterWasResetSince) {
   EnergyLog backup{{}, rules};
   EnergyLog yet_to_read{{}, rules};
-  run(backup, 5h, 0min, 2min, 360'000);
-  run(own, 8h, 0min, 5min, 360'000);
-  restore(own, backup, midnight + 8h + 5min);
-  for (EnergyLog* log : {&own, &other}) run(*log, 8h, 2h, 2h + 1min, 0);
+  watch(backup, 5h, 0min, 2min, 360'000);
+  watch(own, 8h, 0min, 5min, 360'000);
+  restore(own, backup);
+  for (EnergyLog* log : {&own, &other}) watch(*log, 8h, 2h, 2h + 1min, 0);
   for (EnergyLog* log : {&other, &yet_to_read}) {
-    backfill(*log, own, ten_minutes, midnight + 11h);
+    backfill(*log, own);
     EXPECT_NEAR(kwh(*log), 42, 0.01);
   }
 }
@@ -873,34 +894,34 @@ TEST_F(EnergyOfARebuiltSite, ComesBackFromAGatewayThatKeptItsDisk) {
   for (const std::chrono::minutes age : {15min, 180min}) {
     EnergyLog kept{{}, rules};
     EnergyLog rebuilt{{}, rules};
-    run(kept, 5h, 0min, 1h, 360'000);
-    run(rebuilt, 8h, 0min, age, 120'000);
-    backfill(rebuilt, kept, ten_minutes, midnight + 8h + age);
+    watch(kept, 5h, 0min, 1h, 360'000);
+    watch(rebuilt, 8h, 0min, age, 120'000);
+    backfill(rebuilt, kept);
     EXPECT_NEAR(kwh(rebuilt), 360 + 2 * static_cast<double>(age.count()), 0.01) << age.count();
   }
 }
 
-TEST_F(EnergyOnDisk, AnOldMeterThatOneGatewayKnewForOneCountsAtNoOther) {
-  std::vector readings{reading_at(1h, 9'000'000), reading_at(1h + 10s, 9'000'000),
-                       reading_at(1h + 5min, 2'000'000), reading_at(1h + 5min + 10s, 2'000'000)};
+TEST_F(EnergyOnDisk, AnOldMeterThatHasStoodSinceCountsAtNoGateway) {
+  const std::vector readings{reading_at(1h, 9'000'000), reading_at(1h + 10s, 9'000'000),
+                             in_run(2, {}, reading_at(1h + 5min, 2'000'000)),
+                             in_run(2, {}, reading_at(1h + 5min + 10s, 2'000'000))};
   other.record({{0, {readings.front(), readings.back()}}}, readings.back().at);
-  readings[2].idle_at = readings[2].at - 100ms;
   own.record({{0, readings}}, readings.back().at);
   EnergyLog empty{{}, rules};
-  backfill(empty, own, ten_minutes, midnight + 2h);
-  exchange(2h);
+  backfill(empty, own);
+  exchange();
   for (EnergyLog* log : {&own, &other, &empty}) EXPECT_EQ(kwh(*log), 0);
 }
 
 TEST_F(EnergyOnDisk, AnOldMeterCountsFromItsStartAtEveryGateway) {
   std::vector readings{reading_at(1h, 90'000'000), reading_at(1h + 10s, 90'000'000),
                        reading_at(1h + 5min, 23'600'000), reading_at(1h + 5min + 9s, 27'200'000)};
-  for (const std::size_t later : {2U, 3U}) readings[later].meter_at_start_j = 20'000'000;
+  for (const std::size_t later : {2U, 3U}) readings[later] = in_run(2, 20'000'000, readings[later]);
   other.record({{0, {readings.front(), readings.back()}}}, readings.back().at);
   own.record({{0, readings}}, readings.back().at);
   EnergyLog empty{{}, rules};
-  backfill(empty, own, ten_minutes, midnight + 2h);
-  exchange(2h);
+  backfill(empty, own);
+  exchange();
   for (EnergyLog* log : {&own, &other, &empty}) EXPECT_EQ(kwh(*log), 2);
 }
 
@@ -910,11 +931,11 @@ TEST_F(EnergyOnDisk, APeriodThatAStepOfTheClockHasLengthenedReachesANewDisk) {
     totals.time_ms.front() = length / 1ms + 400;
     EnergyLog empty{{}, rules};
     for (int count = 0; count < 2; ++count)
-      empty.merge(1, length, {midnight, {{midnight, 0, totals}}}, midnight + 48h);
+      empty.merge({.dated_rows = {{length, {midnight, 0, totals}}}});
     const std::vector<EnergyRow> rows = empty.rows(length, midnight, midnight + length);
     ASSERT_EQ(rows.size(), 1);
     EXPECT_EQ(rows.front().totals.observed_ms(), totals.observed_ms());
-    EXPECT_EQ(rows.front().totals.energy_j, length == one_day ? totals.energy_j : 0);
+    EXPECT_EQ(rows.front().totals.energy_j, totals.energy_j);
   }
 }
 
@@ -922,12 +943,12 @@ TEST_F(EnergyOnDisk, APeriodThatAStepOfTheClockHasLengthenedReachesANewDisk) {
 TEST_F(EnergyOnDisk, ALossThatOnlyOneGatewayCouldChargeIsKeptAtBoth) {
   for (Duration time = 0min; time <= 10min; time += 30s) {
     EnergyReading reading = reading_at(1h + time, 1);
-    other.record({{0, {reading}}}, reading.at);
-    if (time == 1min) reading.point->lost_w.at(static_cast<std::size_t>(LossCause::stop)) = 120'000;
+    if (time > 0s) other.record({{0, {reading}}}, reading.at);
+    if (time == 1min) reading.point.lost_w.at(static_cast<std::size_t>(LossCause::stop)) = 120'000;
     reading.follows_restart = time == 5min;
     own.record({{0, {reading}}}, reading.at);
   }
-  exchange(2h);
+  exchange();
   for (EnergyLog* log : {&own, &other})
     EXPECT_EQ(report(*log, midnight + 2h)["lost_kwh"]["stop"], 1);
 }
@@ -935,13 +956,12 @@ TEST_F(EnergyOnDisk, ALossThatOnlyOneGatewayCouldChargeIsKeptAtBoth) {
 TEST_F(EnergyOnDisk, ALossThatOnlyOneGatewayCouldChargeIsTakenFromItsShorterRunningPeriod) {
   for (Duration time = 0min; time <= 5min; time += 30s) {
     EnergyReading reading = reading_at(1h + time, 1 + 400'000 * (time / 1s));
-    other.record({{0, {reading}}}, reading.at);
-    if (time == 1min) reading.point->lost_w.at(static_cast<std::size_t>(LossCause::stop)) = 120'000;
+    if (time > 0s) other.record({{0, {reading}}}, reading.at);
+    if (time == 1min) reading.point.lost_w.at(static_cast<std::size_t>(LossCause::stop)) = 120'000;
     if (time <= 3min) own.record({{0, {reading}}}, reading.at);
   }
   const UtcTime start = midnight + 1h;
-  other.merge(std::nullopt, ten_minutes,
-              own.first_period(ten_minutes, start, start + 10min).value(), start + 5min);
+  backfill(other, own);
   EXPECT_EQ(report(other, start + 5min)["lost_kwh"]["stop"], 1);
 }
 
@@ -951,13 +971,13 @@ TEST_F(EnergyOnDisk, ALossThatTwoClocksPutIntoDifferentPeriodsCountsOnce) {
     for (Duration time = -10min; time <= 20min; time += 30s) {
       const bool is_stopped = time == 10min;
       EnergyReading reading = reading_at(1h + time, meter_j += is_stopped ? 0 : 14'400'000);
-      reading.point->lost_w.at(static_cast<std::size_t>(LossCause::stop)) =
+      reading.point.lost_w.at(static_cast<std::size_t>(LossCause::stop)) =
           is_stopped ? 480'000 : 0;
       reading.at += ahead;
       log->record({{0, {reading}}}, reading.at);
     }
   }
-  exchange(2h);
+  exchange();
   for (EnergyLog* log : {&own, &other})
     EXPECT_NEAR(report(*log, midnight + 2h)["lost_kwh"]["stop"], 4, 0.001);
 }
@@ -969,11 +989,11 @@ TEST_F(EnergyOnDisk, ALossThatTwoGatewaysChargeToDifferentCausesCountsOnce) {
          {std::pair{&own, LossCause::stop}, {&other, LossCause::derate}}) {
       EnergyReading reading = reading_at(1h + time, 1);
       reading.point = OperatingPoint{TimeCategory::partial_performance};
-      reading.point->lost_w.at(static_cast<std::size_t>(cause)) = 60'000;
+      reading.point.lost_w.at(static_cast<std::size_t>(cause)) = 60'000;
       if (log == &own || time >= 2min) log->record({{0, {reading}}}, reading.at);
     }
   }
-  exchange(2h);
+  exchange();
   for (EnergyLog* log : {&own, &other}) {
     const Json lost = report(*log, midnight + 2h)["lost_kwh"];
     EXPECT_EQ(lost["stop"], 9);
@@ -1007,7 +1027,7 @@ TEST_F(EnergyOnDisk, AGatewayThatMissedARetirementLearnsWhenItWas) {
   for (EnergyLog* log : {&own, &other}) observe(*log, 1h, 2h);
   other.note_retired(0, midnight + 5h);
   other.record({{1, {reading_at(6h, 1), reading_at(6h + 30s, 1)}}}, midnight + 6h);
-  exchange(7h);
+  exchange();
   EXPECT_EQ(own.retired_at(0), midnight + 5h);
 }
 
@@ -1039,6 +1059,7 @@ class EnergyReport : public Site {
     for (Machine& machine : machines) {
       machine.array.for_unit(id, [&](ScriptedArray::Replica& replica) {
         replica.report.sample.sensors = sensors;
+        replica.report.sample.feedback.run = RunId{1};
         replica.report.sample.feedback.energy_j = has_meters ? turbine.model.energy_j() : 0;
         replica.report.actuation = turbine.actuation.standard();
       });
@@ -1051,6 +1072,11 @@ class EnergyReport : public Site {
         machine.array.for_unit(id, [&](auto& replica) { replica.reports = reports; });
       }
     }
+  }
+
+  void start_apart(int gateway) {
+    cut(0, 1);
+    start(gateway, /*waits=*/false);
   }
 
   [[nodiscard]] double meters_kwh() const {
@@ -1067,15 +1093,22 @@ class EnergyReport : public Site {
   bool has_meters = true;
 };
 
-// Beside a gateway that answers sweeps, and beside one that does not.
-class EnergyOfARestartedGateway : public EnergyReport, public testing::WithParamInterface<bool> {
- protected:
-  EnergyOfARestartedGateway() { machines[1].answers_sweeps = GetParam(); }
-};
+TEST_F(EnergyReport, AgreesWithTheMetersAcrossACrashThoughNoOtherGatewayFillsTheGap) {
+  produce_for(15'500ms);
+  const double gap_before_s = report(0)["gap_s"];
+  produce_for(900ms);  // which it has not written yet
+  kill(0);
+  produce_for(10s);
+  start_apart(0);
+  produce_for(5s);
+  pass(100ms);  // until its next reading
+  const Json restarted = report(0);
+  EXPECT_THAT(restarted["energy_kwh"].get<double>() / meters_kwh(), DoubleNear(1, 0.005));
+  EXPECT_GT(restarted["gap_energy_kwh"], meters_kwh() / 4);
+  EXPECT_NEAR(restarted["gap_s"].get<double>() - gap_before_s, 2 * 10.5, 2);
+}
 
-INSTANTIATE_TEST_SUITE_P(Sweeps, EnergyOfARestartedGateway, testing::Bool());
-
-TEST_P(EnergyOfARestartedGateway, AgreesWithTheMetersAcrossAGatewaysCrash) {
+TEST_F(EnergyReport, AgreesWithTheMetersAcrossAGatewaysCrash) {
   produce_for(15'500ms);
   const double gap_before_s = report(0)["gap_s"];
   produce_for(900ms);  // which it has not written yet
@@ -1087,9 +1120,8 @@ TEST_P(EnergyOfARestartedGateway, AgreesWithTheMetersAcrossAGatewaysCrash) {
   const Json steady = report(1);
   EXPECT_THAT(restarted["energy_kwh"].get<double>() / meters_kwh(), DoubleNear(1, 0.005));
   EXPECT_THAT(steady["energy_kwh"].get<double>() / meters_kwh(), DoubleNear(1, 0.005));
-  const bool is_filled = GetParam();
-  EXPECT_NE(restarted["gap_energy_kwh"] > meters_kwh() / 4, is_filled);
-  EXPECT_NEAR(restarted["gap_s"].get<double>() - gap_before_s, is_filled ? 0 : 2 * 10.5, 2);
+  EXPECT_LT(restarted["gap_energy_kwh"], meters_kwh() / 4);
+  EXPECT_NEAR(restarted["gap_s"].get<double>() - gap_before_s, 0, 2);
   EXPECT_EQ(steady["gap_s"], gap_before_s);
 }
 
@@ -1136,16 +1168,17 @@ TEST_F(EnergyReport, IntegratesPowerWhereThereIsNoMeter) {
   EXPECT_THAT(report(0)["energy_kwh"].get<double>() / meters_kwh(), DoubleNear(1, 0.01));
 }
 
-TEST_P(EnergyOfARestartedGateway, AGatewayLearnsWhatTheOtherSawWhileItWasDown) {
+TEST_F(EnergyReport, AGatewayLearnsWhatTheOtherSawWhileItWasDown) {
   produce_for(10s);
   leap(10min);
   produce_for(1s);
   kill(0);
   produce_for(3s);
-  start(0);
+  start_apart(0);
   produce_for(1s);
   const auto observed_s = [&](int gateway) { return report(gateway)["steps"][49]["time_s"]; };
   EXPECT_NE(observed_s(0), observed_s(1));
+  heal();
   leap(11min);
   set_reporting(false);  // so it asks before the other has read the meters again
   for (int second = 0; second < 3; ++second) {
@@ -1158,7 +1191,7 @@ TEST_P(EnergyOfARestartedGateway, AGatewayLearnsWhatTheOtherSawWhileItWasDown) {
   EXPECT_NEAR(report(0)["energy_kwh"], report(1)["energy_kwh"], 0.02);
 }
 
-TEST_P(EnergyOfARestartedGateway, GatewaysStillCatchUpAfterBothClocksWereAhead) {
+TEST_F(EnergyReport, GatewaysStillCatchUpAfterBothClocksWereAhead) {
   const auto step_clocks = [&](auto by) {
     for (Machine& machine : machines) machine.loop.step_wall_clock(by);
     leap(2min);
@@ -1171,16 +1204,17 @@ TEST_P(EnergyOfARestartedGateway, GatewaysStillCatchUpAfterBothClocksWereAhead) 
   step_clocks(-72h);
   kill(0);
   produce_for(3s);
-  start(0);
+  start_apart(0);
   produce_for(1s);
   const auto observed_s = [&](int gateway) { return report(gateway)["steps"][49]["time_s"]; };
   EXPECT_NE(observed_s(0), observed_s(1));
+  heal();
   leap(11min);
   for (int second = 0; second < 60 && observed_s(0) != observed_s(1); ++second) produce_for(1s);
   EXPECT_EQ(observed_s(0), observed_s(1));
 }
 
-TEST_P(EnergyOfARestartedGateway, AGatewayCatchesUpThoughItWasDownUntilItsMarkWasNoLongerAhead) {
+TEST_F(EnergyReport, AGatewayCatchesUpThoughItWasDownUntilItsMarkWasNoLongerAhead) {
   const auto step_clocks = [&](auto by) {
     for (Machine& machine : machines) machine.loop.step_wall_clock(by);
     leap(2min);
@@ -1194,9 +1228,10 @@ TEST_P(EnergyOfARestartedGateway, AGatewayCatchesUpThoughItWasDownUntilItsMarkWa
   step_clocks(-2h);
   leap(3h);
   produce_for(3s);
-  start(0);
+  start_apart(0);
   const auto observed_s = [&](int gateway) { return report(gateway)["steps"][49]["time_s"]; };
   EXPECT_NE(observed_s(0), observed_s(1));
+  heal();
   for (int second = 0; second < 60 && observed_s(0) != observed_s(1); ++second) produce_for(1s);
   EXPECT_EQ(observed_s(0), observed_s(1));
 }
@@ -1299,14 +1334,15 @@ TEST_F(EnergyReport, AGatewayWhoseClockIsOutvotedReportsAllOfTodayThoughTheOther
   EXPECT_NEAR(report(0).value("energy_kwh", 0.0), meters_kwh(), 0.1);
 }
 
-// The open bug LISTED-16.
-TEST_F(EnergyReport, DISABLED_AWallClockThatIsWrongAtTheOnlyRunningGatewayMovesNoTime) {
+// LISTED-16.
+TEST_F(EnergyReport, AWallClockThatIsWrongAtTheOnlyRunningGatewayMovesNoTime) {
   kill(1);
   produce_for(2s);
   machines[0].loop.step_wall_clock(-48h);
   produce_for(80s);
   machines[0].loop.step_wall_clock(48h);
   produce_for(62s);
+  pass(100ms);  // until its next reading
   double observed_s = 0;
   const Json times = report(0)["time_s"];
   for (const double each : times) observed_s += each;

@@ -31,23 +31,6 @@ class ALeavingGateway : public Site {
   }
 };
 
-TEST_F(ALeavingGateway, KeepsItsDiskIfTheOthersClockIsBehind) {
-  kill(1);
-  machines[1].loop.step_wall_clock(-2h);
-  start(1);
-  pass(2s);
-  EXPECT_EQ(leave(0), Departure::failed);
-}
-
-// The open bug QUAY-6.
-TEST_F(ALeavingGateway, DISABLED_IsNotToldThatOneWhoseClockIsBehindIsCurrent) {
-  kill(1);
-  machines[1].loop.step_wall_clock(-2h);
-  start(1);
-  pass(10s);
-  EXPECT_NE(call(1, "GET", "gateways").body["ledger"], "current");
-}
-
 TEST_F(ALeavingGateway, WaitsForAStalledOneToSyncItsEntries) {
   machines[1].is_paused = true;
   write_note(0);
@@ -110,33 +93,13 @@ TEST_F(ALeavingGateway, FailsIfTheOtherHasItsOwnEntriesOnlyInMemory) {
   EXPECT_EQ(leave(0), Departure::failed);
 }
 
-TEST_F(ALeavingGateway, FailsIfOneOfTheLastReleaseHasJustLostItsEnergyRecords) {
-  machines[1].answers_sweeps = false;
-  for (const bool loses_disk : {false, true}) {
-    kill(1);
-    if (loses_disk) remove_all(folder(1));
-    start(1);
-    EXPECT_EQ(leave(0), loses_disk ? Departure::failed : Departure::done);
-  }
-}
-
-TEST_F(ALeavingGateway, RemembersThroughARestartThatTheOtherHasLostItsEnergyRecords) {
-  machines[1].answers_sweeps = false;
+TEST_F(ALeavingGateway, FailsIfTheOtherCannotKeepItsEnergyRecords) {
   kill(1);
   remove_all(folder(1));
-  start(1);
-  kill(0);
-  start(0);
-  EXPECT_EQ(leave(0), Departure::failed);
-}
-
-TEST_F(ALeavingGateway, NoticesThatTheOtherLostItsEnergyRecordsWhileThisOneWasDown) {
-  machines[1].answers_sweeps = false;
-  pass(100ms);
-  for (const int gateway : {0, 1}) kill(gateway);
-  remove_all(folder(1));
+  create_directories(folder(1) / "energy.db");
   start(1, /*waits=*/false);
-  start(0);
+  pass(2s);
+  EXPECT_FALSE(is_current(1));
   EXPECT_EQ(leave(0), Departure::failed);
 }
 

@@ -158,13 +158,8 @@ void Site::deliver(PeerMessage pending) {
   if (sender.is_paused || (is_silent && sender.array.now < pending.deadline)) {
     in_flight_.push_back(std::move(pending));
   } else {
-    if (!receiver.answers_sweeps && pending.message.starts_with(EnergyBackfill::prefix)) {
-      boost::replace_last(pending.message, ",true]", "]");
-    }
     std::string reply =
         is_silent || !receiver.api ? "" : receiver.api->answer_gateway(pending.message);
-    if (!receiver.answers_sweeps) boost::replace_first(reply, R"("utc_ms":)", R"("ignored_ms":)");
-    if (!receiver.answers_sweeps) boost::replace_first(reply, "wants_more", "ignored");
     if (!receiver.names_its_format) {
       if (pending.message.starts_with(LostLatches::prefix)) reply.clear();
       const std::string earlier = R"("format":)" + std::to_string(first_format) + R"(,"ignored":)";

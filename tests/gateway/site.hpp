@@ -34,8 +34,6 @@ class Site : public testing::Test {
     int incarnations = 0;
     bool is_paused = false;
     bool names_its_format = true;  // to other gateways
-    // Or, like 3bddfc9d, it gives only periods that have ended, and keeps no gateway from leaving.
-    bool answers_sweeps = true;
     int hung_workers = 0;  // that the test holds up, so that time must pass without them
   };
 

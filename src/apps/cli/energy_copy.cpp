@@ -9,34 +9,19 @@
 #include "gateway/energy/backup_routes.hpp"
 
 namespace tidal {
-namespace {
-
-std::string path_of_energy(gateway::PeriodLength length, std::int64_t from_utc_ms = 0) {
-  return fmt::format("{}?length_s={}&from_utc_ms={}", gateway::energy_log_path, length.count(),
-                     from_utc_ms);
-}
-
-}  // namespace
 
 std::optional<gateway::Access> energy_source(const std::vector<gateway::Access>& sources,
                                              BackupCounts& counts) {
   std::string why = "no gateway has caught up on it";
   for (int retries = 0; retries < backup_retries; ++retries) {
-    bool may_pass = false;
     for (const gateway::Access& source : sources) {
       gateway::Client one{source};
-      const gateway::Reply reply = one.send("GET", path_of_energy(gateway::one_day));
-      if (gateway::is_from_older_build(reply)) continue;
-      may_pass = true;
+      const gateway::Reply reply = one.send("GET", gateway::energy_log_path);
       if (gateway::HttpStatus{reply.status} != gateway::HttpStatus::ok) {
         why = gateway::detail_of(reply.body);
       } else if (send_with_retries(one, "GET", "/api/v1/gateways").at("ledger") == "current") {
         return source;
       }
-    }
-    if (!may_pass) {
-      fmt::print(stderr, "These gateways are of an older build, and give no energy totals.\n");
-      return std::nullopt;
     }
     std::this_thread::sleep_for(backup_retry_period);
   }
@@ -47,11 +32,11 @@ std::optional<gateway::Access> energy_source(const std::vector<gateway::Access>&
 void copy_energy(const gateway::Access& source,
                  const std::function<void(const nlohmann::json&)>& take) {
   gateway::Client client{source};
-  for (const gateway::PeriodLength length : {gateway::ten_minutes, gateway::one_day}) {
-    for (nlohmann::json page{{"next_utc_ms", 0}}; page.contains("next_utc_ms");) {
-      page = send_with_retries(client, "GET", path_of_energy(length, page["next_utc_ms"]));
-      for (const nlohmann::json& batch : page.at("batches")) take(batch);
-    }
+  for (std::string path = gateway::energy_log_path;;) {
+    const nlohmann::json page = send_with_retries(client, "GET", path);
+    for (const nlohmann::json& batch : page.at("batches")) take(batch);
+    if (!page.contains("next")) return;
+    path = fmt::format("{}?after={}", gateway::energy_log_path, page["next"].get<std::string>());
   }
 }
 

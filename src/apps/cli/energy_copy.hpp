@@ -1,5 +1,5 @@
 // Copies the energy log into a backup, and back. Gateways fill each other's gaps, so a backup reads
-// one of them. But each asks the others for a period only once, so a restore gives them all.
+// one of them. A restore gives the log to them all, so that each has it on disk when that ends.
 #pragma once
 
 #include <functional>
@@ -12,7 +12,7 @@ namespace tidal {
 std::optional<gateway::Access> energy_source(const std::vector<gateway::Access>& sources,
                                              BackupCounts& counts);
 
-// Gives `take` each batch, in the order in which to restore them.
+// Gives `take` each batch.
 void copy_energy(const gateway::Access& source,
                  const std::function<void(const nlohmann::json&)>& take);
 

@@ -13,7 +13,6 @@ constexpr double cut_in_m_s = 0.5;
 
 // After a stop, a turbine has recovered once it gives this share of its potential.
 constexpr double recovered_share = 0.9;
-constexpr Duration longest_recovery = 1min;
 // The law's mode follows the end of a stop within this time. Until then `parked` says nothing of
 // the flow.
 constexpr Duration mode_delay = 2s;
@@ -75,31 +74,13 @@ TimeCategory category_of(std::optional<LossCause> standstill, TurbineState state
 
 }  // namespace
 
-// A meter that restarts goes back to zero, or to the last value that it saved.
-std::optional<double> metered_j(const EnergyReading& before, const EnergyReading& after,
-                                const AccountingRules& rules) {
-  if (after.meter_j == 0) return std::nullopt;
-  // The wall clock may have gone back, but cycles leap an hour ahead when the site restarts.
-  const double wall_s = std::chrono::duration<double>(after.at - before.at).count();
-  const double cycles_s =
-      in_s(rules.cycle_length) * static_cast<double>(after.cycle - before.cycle);
-  const bool may_have_leapt = wall_s >= 0 && cycles_s >= in_s(least_leap);
-  const double longest_s =
-      std::max({0.0, wall_s, cycles_s - (may_have_leapt ? in_s(restart_leap) : 0)});
-  const bool was_reset = after.meter_j < before.meter_j / 2;
-  if (after.meter_j < before.meter_j && !was_reset) return std::nullopt;
-  // An old disk's meter looks reset too, and then counts only from what it had when it started.
-  const std::uint64_t from_j = was_reset ? after.meter_at_start_j.value_or(0) : before.meter_j;
-  if (after.meter_j < from_j) return std::nullopt;
-  const auto growth_j = static_cast<double>(after.meter_j - from_j);
-  if (growth_j > 2 * rules.ratings.power_w * (longest_s + 1)) return std::nullopt;
-  // If that is not known, it may still show more than the turbine can have made since.
-  if (was_reset && !after.meter_at_start_j && after.idle_at &&
-      growth_j > rules.ratings.power_w *
-                     std::chrono::duration<double>(after.at - *after.idle_at).count()) {
-    return std::nullopt;
-  }
-  return growth_j;
+UtcTime::duration time_of(std::int64_t cycles, Duration cycle_length) {
+  return 1ms * std::llround(1e3 * in_s(cycle_length) * static_cast<double>(cycles));
+}
+
+bool is_possible(std::uint64_t energy_j, UtcTime::duration time, const Ratings& ratings) {
+  const double time_s = std::max(std::chrono::duration<double>(time).count(), 0.0);
+  return static_cast<double>(energy_j) <= 2 * ratings.power_w * (time_s + 1);
 }
 
 EnergyTotals::Columns EnergyTotals::columns() const { return std::bit_cast<Columns>(*this); }
@@ -162,18 +143,6 @@ bool EnergyReader::was_interrupted(const TurbineView& turbine, const ClockReadin
          turbine.sample.feedback.released_stops != last_feedback_.released_stops;
 }
 
-std::optional<UtcTime> EnergyReader::idle_at(const TurbineView& turbine,
-                                             const ClockReadings& now) const {
-  using Span = UtcTime::duration;
-  std::optional<UtcTime> latest;
-  if (silent_at_) latest = now.utc - std::chrono::ceil<Span>(now.local - *silent_at_);
-  const Cycle began = turbine.newest.version.generation;
-  if (began == Cycle{} || began > turbine.sample.cycle) return latest;
-  const double age_s = in_s(now.cycle_length) * static_cast<double>(turbine.sample.cycle - began);
-  return std::max<UtcTime>(latest.value_or(UtcTime::min()),
-                           now.utc - 1ms * std::llround(1e3 * age_s));
-}
-
 // A turbine that has never produced was stopped by nothing, so its cold start is no fault, unless
 // that ends in a safe stop or takes too long. A real turbine begins life stopped as `unproven`,
 // and its start begins when a person lifts that.
@@ -194,7 +163,6 @@ bool EnergyReader::is_first_start(const TurbineView& turbine, LocalTime now) {
 std::optional<EnergyReading> EnergyReader::read(const TurbineView& turbine, const Ratings& ratings,
                                                 const ClockReadings& now) {
   const Sample& sample = turbine.sample;
-  if (turbine.condition == Condition::silent) silent_at_ = now.local;
   if (!turbine.is_measured() || std::exchange(last_read_, sample.cycle) == sample.cycle) return {};
 
   const double potential_w = potential_power_w(ratings, sample.sensors.flow_mm_s / 1e3);
@@ -237,36 +205,39 @@ std::optional<EnergyReading> EnergyReader::read(const TurbineView& turbine, cons
   last_generation_ = turbine.newest.version.generation;
   read_at_ = now.local;
   const UtcTime at = now.utc - std::chrono::round<UtcTime::duration>(turbine.age.value_or(0ns));
-  return EnergyReading{at,
-                       sample.cycle,
-                       sample.feedback.energy_j,
+  return EnergyReading{{at, sample.cycle, sample.feedback.energy_j},
                        point,
                        follows_restart,
-                       idle_at(turbine, now),
+                       sample.feedback.run,
                        sample.feedback.energy_at_start_j.value};
 }
 
 bool is_observed(const EnergyReading& before, const EnergyReading& after,
                  const AccountingRules& rules) {
-  return before.point && after.point && !after.follows_restart &&
-         std::chrono::abs(after.at - before.at) / 1ms <= rules.longest_observed / 1ms;
+  const auto longest = std::chrono::floor<UtcTime::duration>(rules.longest_observed);
+  return before.run == after.run && before.meter_at_start_j == after.meter_at_start_j &&
+         !after.follows_restart && abs(after.at - before.at) <= longest &&
+         before.cycle < after.cycle &&
+         time_of(after.cycle - before.cycle, rules.cycle_length) <= 2 * longest;
 }
 
 EnergyTotals totals_between(const EnergyReading& before, const EnergyReading& after,
                             const AccountingRules& rules) {
   const std::int64_t span_ms = std::max<std::int64_t>((after.at - before.at) / 1ms, 0);
   const double span_s = static_cast<double>(span_ms) / 1e3;
-  const std::optional<double> metered = metered_j(before, after, rules);
-  const bool has_restarted = after.meter_j < before.meter_j;
+  const bool is_by_meter =
+      after.meter_j != 0 && after.meter_j >= before.meter_j &&
+      is_possible(after.meter_j - before.meter_j,
+                  time_of(after.cycle - before.cycle, rules.cycle_length), rules.ratings);
 
   EnergyTotals totals;
-  if (!before.point || !after.point) return totals;
-  const double integrated_j = (before.point->power_w + after.point->power_w) / 2 * span_s;
-  totals.energy_j = std::llround(metered && !has_restarted ? *metered : integrated_j);
+  totals.energy_j = is_by_meter
+                        ? static_cast<std::int64_t>(after.meter_j - before.meter_j)
+                        : std::llround((before.point.power_w + after.point.power_w) / 2 * span_s);
   totals.metered_ms = span_ms;
-  totals.time_ms.at(static_cast<std::size_t>(after.point->category)) = span_ms;
-  if (after.point->is_loss_unknown) totals.unknown_loss_ms = span_ms;
-  std::ranges::transform(after.point->lost_w, totals.lost_j.begin(),
+  totals.time_ms.at(static_cast<std::size_t>(after.point.category)) = span_ms;
+  if (after.point.is_loss_unknown) totals.unknown_loss_ms = span_ms;
+  std::ranges::transform(after.point.lost_w, totals.lost_j.begin(),
                          [&](double lost_w) { return std::llround(lost_w * span_s); });
   return totals;
 }

@@ -56,6 +56,7 @@ struct EnergyTotals {
 
   [[nodiscard]] EnergyTotals scaled(double factor) const;
   EnergyTotals& operator+=(const EnergyTotals& other);
+  friend bool operator==(const EnergyTotals&, const EnergyTotals&) = default;
   friend EnergyTotals operator-(EnergyTotals left, const EnergyTotals& right) {
     return left += right.scaled(-1);
   }
@@ -72,15 +73,22 @@ struct OperatingPoint {
   bool is_loss_unknown = false;
 };
 
-struct EnergyReading {
-  UtcTime at;
+// What a turbine's meter showed in one cycle.
+struct MeterReading {
+  UtcTime at;  // by the clock of the gateway that read it
   Cycle cycle;
-  std::uint64_t meter_j = 0;            // zero if the turbine has no meter
-  std::optional<OperatingPoint> point;  // none in a reading from before the gateway's start
-  bool follows_restart = false;         // of the turbine, since the reading before
-  std::optional<UtcTime> idle_at;       // when it last had no control, as far as is known
-  std::optional<std::uint64_t> meter_at_start_j;  // of the turbine; none before format 13
+  std::uint64_t meter_j = 0;  // zero if the turbine has no meter
 };
+
+struct EnergyReading : MeterReading {
+  OperatingPoint point;
+  bool follows_restart = false;  // of the turbine or its rotor, since the reading before
+  RunId run{};                   // zero until the turbine has checked its proof
+  std::optional<std::uint64_t> meter_at_start_j;  // none if the turbine does not know
+};
+
+// A rotor's way back to power is charged to whatever stopped it, for at most this long.
+inline constexpr Duration longest_recovery = 1min;
 
 // Takes the readings of one turbine.
 class EnergyReader {
@@ -92,8 +100,6 @@ class EnergyReader {
  private:
   [[nodiscard]] bool has_restarted(const TurbineView& turbine) const;
   [[nodiscard]] bool was_interrupted(const TurbineView& turbine, const ClockReadings& now) const;
-  [[nodiscard]] std::optional<UtcTime> idle_at(const TurbineView& turbine,
-                                               const ClockReadings& now) const;
   bool is_first_start(const TurbineView& turbine, LocalTime now);
 
   std::optional<LocalTime> first_start_ends_;
@@ -103,7 +109,6 @@ class EnergyReader {
   TurbineState last_state_{};
   Cycle last_generation_;
   LocalTime read_at_ = LocalTime::min();
-  std::optional<LocalTime> silent_at_;  // when its replicas last said that they do not hear it
   // A rotor takes a while to get back to power, and that loss belongs to whatever stopped it.
   LossCause stopped_by_{};
   LocalTime stopped_at_ = LocalTime::min();  // when it last was, until it has recovered
@@ -116,15 +121,15 @@ struct AccountingRules {
 };
 
 // Gateways' wall clocks are taken to be closer than this.
-inline constexpr Duration tolerated_skew = 1min;
+inline constexpr UtcTime::duration tolerated_skew = 1min;
 
 // Cycles leap by an hour when the site restarts, however long it was down.
-inline constexpr std::chrono::minutes restart_leap = 1h;
-inline constexpr std::chrono::minutes least_leap = 55min;
+inline constexpr UtcTime::duration restart_leap = 1h;
 
-// How far the meter has advanced, if that can be believed.
-std::optional<double> metered_j(const EnergyReading& before, const EnergyReading& after,
-                                const AccountingRules& rules);
+UtcTime::duration time_of(std::int64_t cycles, Duration cycle_length);
+
+// Whether the turbine can have made so much in that time. If not, its meter has jumped.
+bool is_possible(std::uint64_t energy_j, UtcTime::duration time, const Ratings& ratings);
 
 // Whether the time between them was observed, or else is a gap. A turbine says nothing while it
 // restarts, so that is a gap at every gateway, however close their readings happen to be.

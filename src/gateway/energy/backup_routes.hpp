@@ -1,5 +1,5 @@
 // The routes by which `tidal backup` reads the energy log, and `tidal restore` gives it back. A
-// restored period is merged as another gateway's would be, so a repeat counts nothing twice.
+// restored record is merged as another gateway's would be, so a repeat counts nothing twice.
 #pragma once
 
 #include "gateway/energy/recorder.hpp"

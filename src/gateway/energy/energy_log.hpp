@@ -1,62 +1,19 @@
-// Each turbine's totals on disk: by ten minutes for 31 days, and by UTC day for good.
+// A gateway's energy records on disk: the spans that it observed, and those that it was given.
 //
-// A turbine's last meter reading is saved in the same transaction as the totals that it led to. So
-// whatever a crash or a power cut takes from the file, the next reading brings back its energy, and
-// none is counted twice. Only a turbine's first reading is synced here, as nothing would bring that
-// back. A meter can go back too, so the recorder also syncs whatever a report is to show.
-//
-// The totals hold what was observed. A gap is kept as its two readings, since another gateway's
-// spans may yet split it (spans.hpp), and its energy is spread over its time only when it is read.
+// A span holds the readings at its ends. So whatever a crash or a power cut takes from the file
+// becomes a gap, whose energy the next reading brings back, and none is counted twice. Only a
+// turbine's first reading is synced here, as nothing would bring that back. A meter can go back too,
+// so the recorder also syncs whatever a report is to show.
 //
 // Every call may wait for the disk, and throws if that fails. The next call tries again.
 #pragma once
 
-#include <map>
-#include <span>
+#include <set>
 
-#include "gateway/energy/spans.hpp"
-#include "gateway/energy/stretches.hpp"
-#include "gateway/energy/wrong_clock.hpp"
-#include "gateway/store/database.hpp"
+#include "gateway/energy/span_maker.hpp"
+#include "gateway/energy/tables.hpp"
 
 namespace tidal::gateway {
-
-using PeriodLength = std::chrono::seconds;
-inline constexpr PeriodLength ten_minutes = 10min;
-inline constexpr PeriodLength one_day = 24h;
-
-inline UtcTime start_of_period(UtcTime time, PeriodLength length) {
-  return time - time.time_since_epoch() % length;
-}
-
-// From here on the log has ten-minute periods, and before it only days.
-inline UtcTime first_detailed_day(UtcTime now) {
-  return start_of_period(now, one_day) - 31 * one_day;
-}
-
-struct EnergyRow {
-  UtcTime start;
-  TurbineId turbine = 0;
-  EnergyTotals totals;
-};
-
-// What a gateway tells another of one period.
-struct EnergyPeriod {
-  UtcTime start;
-  std::vector<EnergyRow> rows;
-  std::vector<EnergySpan> spans;             // that end in it; none for a day
-  std::map<TurbineId, UtcTime> retirements;  // since the period that was told of before
-  std::vector<EnergyStretch> stretches;
-};
-
-// What is known of another gateway's energy records.
-struct PeerRecords {
-  std::int64_t run = 0;  // the log of its trail, as last heard
-  UtcTime lost_until;  // zero unless it has come back empty, and has yet to ask for all before this
-
-  friend bool operator==(const PeerRecords&, const PeerRecords&) = default;
-};
-using RecordsByPeer = std::map<std::uint16_t, PeerRecords>;
 
 using ReadingsByTurbine = std::map<TurbineId, std::vector<EnergyReading>>;  // oldest first
 
@@ -80,9 +37,8 @@ class EnergyLog {
 
   // The same without keeping them, in any order. A row may come in several parts, which add up to
   // it.
-  using VisitRow = std::function<void(const EnergyRow&)>;
   void for_each_part(PeriodLength length, UtcTime from, UtcTime to,
-                     std::optional<TurbineId> turbine, const VisitRow& visit);
+                     std::optional<TurbineId> turbine, const EnergyTables::VisitRow& visit);
 
   // `now`, or for a turbine that is being observed its last reading, since which there is no gap.
   [[nodiscard]] UtcTime counted_until(TurbineId turbine, UtcTime now) const;
@@ -94,69 +50,38 @@ class EnergyLog {
   // If no gateway saw that happen, the turbine's last reading stands for it.
   UtcTime retired_at(TurbineId turbine);
 
-  // The first period in [from, to) of which anything is known.
-  std::optional<EnergyPeriod> first_period(PeriodLength length, UtcTime from, UtcTime to);
+  // The first records that changed after `mark`. Whoever asks for more until `is_last` has all that
+  // this log had when it gave that.
+  EnergyChanges changes_after(ChangeMark mark);
 
-  // Takes another gateway's availability and losses if it saw more, and fills gaps with its spans.
-  // A day has no spans, so it is taken whole. Merge days last. With no `gateway`, the period
-  // may still grow, and `merged_until` stays as it is.
-  void merge(std::optional<std::uint16_t> gateway, PeriodLength length, const EnergyPeriod& theirs,
-             UtcTime now);
+  // Adds what the log lacks of these.
+  void merge(const EnergyRecords& records);
+  // The same for the changes after `mark_of(gateway)`, which then moves on. `reopening` is what
+  // `reopenings` was before that mark was read. If it has risen, nothing is merged and this is false.
+  bool merge(std::uint16_t gateway, const EnergyChanges& changes, int reopening);
 
-  // Merges a period of a backup. What that dates well before this log began is taken for an earlier
-  // history, whatever its cycles: a rebuilt site may repeat both those and the meter's readings.
-  void restore(PeriodLength length, const EnergyPeriod& theirs, UtcTime now);
-
-  // The end of the last period that was merged from that gateway.
-  UtcTime merged_until(std::uint16_t gateway, PeriodLength length);
-
-  RecordsByPeer peers();
-  void save_peers(const RecordsByPeer& peers);
+  // How far that gateway's log has been merged.
+  ChangeMark mark_of(std::uint16_t gateway);
 
  private:
-  // Where a turbine's spans have got to.
-  struct LastReading {
-    EnergyReading reading;
-    std::optional<EnergySpan> open;    // that the next reading may extend
-    std::optional<EnergySpan> outage;  // the last gap since the start that was no step of the clock
-    UtcTime::duration stepped{};       // the steps since, that its end has not followed
-    std::optional<EnergyStretch> stretch;  // like `open`
-  };
-  using LastReadings = std::map<TurbineId, LastReading>;
-
-  Database& open();
-  void change(const std::function<void(LastReadings&)>& work);
-  void record(TurbineId turbine, std::span<const EnergyReading> readings, LastReadings& last);
+  EnergyTables& open();
+  void change(const std::function<void()>& work);
   void sync_first_readings();
-  void record_gap(EnergySpan gap, std::optional<EnergySpan>& outage, UtcTime::duration& stepped);
-  std::optional<Cycle> redate_earlier_gaps(EnergySpan& gap);
-  void correct(EnergySpan& gap, ClockCorrection correction);
-  void forget_spans(TurbineId turbine, const EnergyReading& from, const EnergyReading& to);
-  void move_end(EnergySpan& outage, UtcTime::duration by);
-  void remove(const EnergySpan& gap);
-  void add(PeriodLength length, const EnergyRow& row);
-  void book(const EnergySpan& span);
-  void save(const EnergySpan& span);
-  void save_reading(std::string_view table, TurbineId turbine, const EnergyReading& reading);
-  void extend_to(const EnergySpan& theirs, LastReadings& last, UtcTime now);
-  bool is_of_earlier_history(const EnergySpan& theirs, const EnergyReading& own,
-                             const EnergyReading& newest, UtcTime now);
-  bool have_cycles_gone_back(TurbineId turbine, UtcTime from, UtcTime to);
-  // Returns the parts that the other gateway had observed.
-  std::vector<EnergySpan> fill_gaps(const EnergySpan& theirs, const EnergyReading& newest,
-                                    UtcTime now);
-  void record_stretches(TurbineId turbine, std::span<const EnergyReading> readings,
-                        LastReading& last);
-  void forget_stretches_if_whole(TurbineId turbine, UtcTime period);
+  void add(const EnergyRecords& records);
+  void add(const EnergySpan& span, bool is_own);
+  void correct_dates();
   void prune(UtcTime now);
+  const std::vector<EnergyGap>& gaps_of(TurbineId turbine);
 
   std::filesystem::path file_;
   AccountingRules rules_;
-  std::optional<Database> database_;
-  std::atomic<std::shared_ptr<WriteAheadLog>> log_;  // of `database_`
-  LastReadings last_;                                // as committed
-  UtcTime pruned_on_;                                // the day
-  std::map<TurbineId, UtcTime> began_;               // before the first restore in this run
+  std::optional<EnergyTables> tables_;
+  std::atomic<std::shared_ptr<WriteAheadLog>> log_;  // of `tables_`
+  std::map<TurbineId, SpanMaker> makers_;
+  // For every turbine that has covers. None until they are asked for, and after the covers change.
+  std::map<TurbineId, std::optional<std::vector<EnergyGap>>> gaps_;
+  std::set<TurbineId> with_new_covers_;  // whose dates have yet to be checked
+  UtcTime pruned_on_;                    // the day
   std::size_t synced_turbines_ = 0;
   std::atomic<int> reopenings_ = 0;
 };

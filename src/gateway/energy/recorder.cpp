@@ -20,9 +20,8 @@ EnergyRecorder::EnergyRecorder(const ArrayView& array, EventLoop& loop,
     : array_(array),
       loop_(loop),
       ledger_(ledger),
-      longest_observed_(2 * array.stale_after() + reading_period),
       log_(folder.empty() ? folder : folder / "energy.db",
-           {array.ratings(), array.cycle_length(), longest_observed_}),
+           {array.ratings(), array.cycle_length(), 2 * array.stale_after() + reading_period}),
       worker_(loop),
       syncer_(loop) {}
 
@@ -41,14 +40,10 @@ void EnergyRecorder::advance() {
   readers_.resize(array_.turbines());
   for (TurbineId id = 0; id < array_.turbines(); ++id) {
     const auto reading = readers_[id].read(array_.turbine(id, now), array_.ratings(), clocks);
-    if (!reading) continue;
-    unwritten_[id].push_back(*reading);
-    if (now > std::exchange(last_reading_, now) + longest_observed_) reading_since_ = now;
+    if (reading) unwritten_[id].push_back(*reading);
   }
   if (now >= write_due_) write();
 }
-
-Duration EnergyRecorder::longest_lag() const { return array_.stale_after() + reading_period; }
 
 void EnergyRecorder::follow_wall_clock(LocalTime now) {
   const UtcTime own = loop_.utc();

@@ -18,17 +18,8 @@ class EnergyRecorder {
   // Does nothing until a reading is due.
   void advance();
 
-  // Whether it has been reading the array for long enough to have the energy of its last gap.
-  [[nodiscard]] bool is_up_to_date() const {
-    const LocalTime now = loop_.now();
-    return now <= last_reading_ + longest_observed_ && now >= reading_since_ + longest_observed_;
-  }
-
   [[nodiscard]] bool is_failing() const { return is_failing_; }
   [[nodiscard]] int reopenings() const { return log_.reopenings(); }
-
-  // No reading of a turbine that is heard is older than this.
-  [[nodiscard]] Duration longest_lag() const;
 
   // The wall clock, unless the other gateways outvote it. A step counts only once it has lasted for
   // a minute.
@@ -73,12 +64,9 @@ class EnergyRecorder {
   const ArrayView& array_;
   EventLoop& loop_;
   const Ledger& ledger_;
-  Duration longest_observed_;
   LocalTime agreed_at_ = loop_.now();  // when the wall clock was last followed
   UtcTime agreed_utc_ = loop_.utc();
   std::vector<TurbineId> retired_ = array_.numbers().retired;  // that need no noting
-  LocalTime last_reading_ = LocalTime::min();                  // of any turbine
-  LocalTime reading_since_;
   std::vector<EnergyReader> readers_;  // by turbine
   ReadingsByTurbine unwritten_;
   LocalTime reading_due_;

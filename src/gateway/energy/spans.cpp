@@ -2,135 +2,147 @@
 
 #include <algorithm>
 #include <cmath>
-#include <span>
+
+#include "gateway/energy/periods.hpp"
 
 namespace tidal::gateway {
 namespace {
 
-// A meter that restarts forgets about this much.
-constexpr std::int64_t unsaved_s = 2;
+// Two gateways whose clocks agree date a cycle less far apart than this.
+constexpr UtcTime::duration dating_error = 1s;
 
-// Whatever time each gateway's clock gave it.
-bool is_same(const EnergyReading& one, const EnergyReading& other) {
-  return one.cycle == other.cycle && one.meter_j == other.meter_j;
+double share_before(const EnergySpan& span, Cycle cycle) {
+  if (span.cycles() == 0) return 0;
+  return static_cast<double>(cycle - span.from.cycle) / static_cast<double>(span.cycles());
 }
 
-// Of an observed span, between these two readings. Without a meter it goes by time.
-std::int64_t energy_within(const EnergySpan& span, const EnergyReading& from,
-                           const EnergyReading& to, const AccountingRules& rules) {
-  if (is_same(span.from, from) && is_same(span.to, to)) return span.energy_j;
-  if (to.meter_j == 0 && span.to.meter_j > 0) return 0;  // its meter had yet to count anything
-  const EnergySpan by_meter = gap_between(span.turbine, from, to, rules);
-  if (by_meter.is_metered) return by_meter.energy_j;
-  const double share = (to.at - from.at) / (1.0 * (span.to.at - span.from.at + 1ms));
-  return span.totals().scaled(std::clamp(share, 0.0, 1.0)).energy_j;
+bool overlap(const EnergySpan& one, const EnergySpan& other) {
+  return std::max(one.from.cycle, other.from.cycle) < std::min(one.to.cycle, other.to.cycle);
 }
 
-// By both clocks. Where cycles went back, `precedes` may compare readings from either side of that.
-bool lies_beside(const EnergySpan& gap, const EnergySpan& other) {
-  return (other.to.at <= gap.from.at && other.to.cycle <= gap.from.cycle) ||
-         (gap.to.at <= other.from.at && gap.to.cycle <= other.from.cycle);
+// How much later `held` dates the first cycle that both have.
+UtcTime::duration skew_between(const EnergySpan& held, const EnergySpan& given) {
+  const Cycle shared = std::max(held.from.cycle, given.from.cycle);
+  return held.date_of(shared) - given.date_of(shared);
 }
 
-std::int64_t added_j(const EnergySpan& gap, std::span<const EnergySpan> pieces) {
-  std::int64_t more_j = -gap.energy_j;
-  for (const EnergySpan& piece : pieces) more_j += piece.energy_j;
-  return more_j;
+// A span that is still growing outranks its own earlier versions.
+bool outranks(const EnergySpan& one, const EnergySpan& other) {
+  const auto order = [](const EnergySpan& span) {
+    return std::tuple{!span.is_folded, span.watched_since, -span.whole_cycles};
+  };
+  return order(one) < order(other);
 }
 
-// A gateway with a wrong clock may have put a span into the gap that is really from another time.
-bool lies_within(const EnergySpan& gap, const EnergySpan& part, std::span<const EnergySpan> pieces,
-                 const Ratings& ratings) {
-  if (gap.from.cycle <= part.from.cycle && part.from.cycle <= part.to.cycle &&
-      part.to.cycle <= gap.to.cycle) {
-    return true;
+// A span from a clock that is a little off is moved to the dates that this log has for its cycles.
+UtcTime::duration shift_for(std::span<const EnergySpan> held, const EnergySpan& given) {
+  const auto first =
+      std::ranges::find_if(held, [&](const EnergySpan& each) { return overlap(each, given); });
+  if (first == held.end()) return {};
+  const UtcTime::duration skew = skew_between(*first, given);
+  return dating_error < abs(skew) && abs(skew) <= tolerated_skew ? skew : UtcTime::duration{};
+}
+
+// A span that was moved no longer ends with its period, so it is less exact. It replaces only its
+// own earlier versions, and what was observed too soon to know the cause of a loss.
+bool replaces(const EnergySpan& given, const EnergySpan& held, bool was_moved) {
+  if (!outranks(given, held) || abs(skew_between(held, given)) > dating_error) return false;
+  return !was_moved || given.watched_since == held.watched_since ||
+         time_of(held.from.cycle - held.watched_since, held.run.cycle_length) < longest_recovery;
+}
+
+// At the edge of a period a meter is interpolated, so two gateways may differ about one cycle.
+MeterReading as_held(std::span<const EnergySpan> held, const MeterReading& reading) {
+  for (const EnergySpan& each : held) {
+    if (each.from.cycle == reading.cycle) return each.from;
+    if (each.to.cycle == reading.cycle) return each.to;
   }
-  if (!gap.is_metered) return gap.to.cycle < gap.from.cycle;
-  return std::abs(added_j(gap, pieces)) <= unsaved_s * ratings.power_w &&
-         std::ranges::all_of(pieces, &EnergySpan::is_metered);
+  return reading;
+}
+
+bool may_join(const EnergySpan& first, const EnergySpan& second) {
+  return first.turbine == second.turbine && first.run.id == second.run.id &&
+         first.to.cycle == second.from.cycle && first.is_by_meter() == second.is_by_meter() &&
+         abs(second.from.at - first.to.at) <= tolerated_skew && first.from.at < first.to.at &&
+         second.from.at < second.to.at &&
+         start_of_period(std::min(first.from.at, second.from.at), one_day) ==
+             start_of_period(std::max(first.to.at, second.to.at) - 1ms, one_day);
 }
 
 }  // namespace
 
-EnergyTotals EnergySpan::totals() const {
-  return {.energy_j = energy_j,
-          .gap_energy_j = is_gap ? energy_j : 0,
-          .metered_ms = is_metered ? std::max<std::int64_t>((to.at - from.at) / 1ms, 0) : 0};
+UtcTime EnergySpan::date_of(Cycle cycle) const {
+  const auto length_ms = static_cast<double>((to.at - from.at) / 1ms);
+  return from.at + 1ms * std::llround(length_ms * share_before(*this, cycle));
 }
 
-// What a meter had counted before it restarted is lost with it.
-EnergySpan gap_between(TurbineId turbine, EnergyReading from, EnergyReading to,
-                       const AccountingRules& rules) {
-  from.point = to.point = std::nullopt;
-  const std::optional<double> metered = metered_j(from, to, rules);
-  return {.turbine = turbine,
-          .from = from,
-          .to = to,
-          .energy_j = std::llround(metered.value_or(0)),
-          .is_gap = true,
-          .is_metered = metered && to.meter_j >= from.meter_j};
+EnergySpan EnergySpan::redated(UtcTime::duration by) const {
+  EnergySpan moved = *this;
+  moved.from.at += by;
+  moved.to.at += by;
+  return moved;
 }
 
-EnergySpan heeding(const EnergySpan& made, EnergySpan piece) {
-  const auto goes_back = [](const EnergySpan& it) {
-    return it.is_gap && it.to.meter_j < it.from.meter_j;
+EnergySpan EnergySpan::part(MeterReading first, MeterReading last) const {
+  first.at = date_of(first.cycle);
+  last.at = date_of(last.cycle);
+  EnergySpan part = *this;
+  part.from = first;
+  part.to = last;
+  part.totals = totals.scaled(share_before(*this, last.cycle)) -
+                totals.scaled(share_before(*this, first.cycle));
+  if (is_by_meter()) part.totals.energy_j = static_cast<std::int64_t>(last.meter_j - first.meter_j);
+  return part;
+}
+
+SpanChanges overlay(std::span<const EnergySpan> held, const EnergySpan& given, bool is_own) {
+  if (given.cycles() == 0) return held.empty() ? SpanChanges{{}, {given}, {given}} : SpanChanges{};
+  const UtcTime::duration shift = is_own ? UtcTime::duration{} : shift_for(held, given);
+  const EnergySpan span = given.redated(shift);
+  const MeterReading end = as_held(held, span.to);
+
+  SpanChanges changes;
+  MeterReading reached = as_held(held, span.from);
+  MeterReading taken_from = reached;
+  const auto cover_until = [&](const MeterReading& reading) {
+    if (reached.cycle < reading.cycle) changes.newly_covered.push_back(span.part(reached, reading));
   };
-  if (!goes_back(made) || !goes_back(piece)) return piece;
-  const std::int64_t since_j =
-      static_cast<std::int64_t>(piece.to.meter_j - made.to.meter_j) + made.energy_j;
-  piece.energy_j =
-      made.energy_j == 0 ? 0 : std::min(piece.energy_j, std::max<std::int64_t>(since_j, 0));
-  return piece;
+  const auto take_until = [&](const MeterReading& reading) {
+    if (taken_from.cycle < reading.cycle) changes.added.push_back(span.part(taken_from, reading));
+  };
+  for (const EnergySpan& each : held) {
+    if (each.cycles() == 0) changes.removed.push_back(each);
+    if (!overlap(each, span)) continue;
+    cover_until(each.from);
+    if (replaces(span, each, shift != UtcTime::duration{})) {
+      changes.removed.push_back(each);
+      if (each.from.cycle < span.from.cycle) changes.added.push_back(each.part(each.from, reached));
+      if (end.cycle < each.to.cycle) changes.added.push_back(each.part(end, each.to));
+    } else {
+      take_until(each.from);
+      taken_from = each.to;
+    }
+    reached = each.to;
+  }
+  cover_until(end);
+  take_until(end);
+  return changes;
 }
 
-bool precedes(const EnergyReading& one, const EnergyReading& other, const AccountingRules& rules) {
-  const bool is_close = std::chrono::abs(other.at - one.at) < tolerated_skew &&
-                        std::abs(other.cycle - one.cycle) < tolerated_skew / rules.cycle_length;
-  return is_close && one.cycle != Cycle{} && other.cycle != Cycle{} ? one.cycle < other.cycle
-                                                                    : one.at < other.at;
-}
-
-std::vector<EnergySpan> split(const EnergySpan& gap, const EnergySpan& other,
-                              const AccountingRules& rules, bool is_of_earlier_history) {
-  if (gap.to.at < gap.from.at || other.to.at < other.from.at) return {};
-  if (gap.to.cycle < gap.from.cycle && lies_beside(gap, other)) return {};
-  const bool starts_later = precedes(gap.from, other.from, rules);
-  const bool ends_earlier = precedes(other.to, gap.to, rules);
-  EnergyReading from = starts_later ? other.from : gap.from;
-  EnergyReading to = ends_earlier ? other.to : gap.to;
-  if (!precedes(from, to, rules) || (other.is_gap && !starts_later && !ends_earlier)) return {};
-  // If it reaches the gap's end only by a wrong clock, it must not take all that is left.
-  const std::int64_t skew_cycles = tolerated_skew / rules.cycle_length;
-  const bool has_cycles = !other.is_gap && other.to.cycle != Cycle{};
-  if (has_cycles && !ends_earlier && gap.to.cycle - other.to.cycle > skew_cycles) return {};
-
-  const std::int64_t observed_j = energy_within(other, from, to, rules);
-  from.at = std::clamp(from.at, gap.from.at, gap.to.at);
-  to.at = std::clamp(to.at, from.at, gap.to.at);
-  const EnergySpan part = other.is_gap ? gap_between(gap.turbine, from, to, rules)
-                                       : EnergySpan{gap.turbine, from, to, observed_j};
-  std::vector<EnergySpan> pieces{part};
-  if (starts_later) pieces.push_back(gap_between(gap.turbine, gap.from, from, rules));
-  if (ends_earlier) pieces.push_back(gap_between(gap.turbine, to, gap.to, rules));
-  for (EnergySpan& piece : pieces) piece = heeding(gap, heeding(other, piece));
-  if (!is_of_earlier_history && !lies_within(gap, part, pieces, rules.ratings)) return {};
-  return pieces;
-}
-
-bool begins_again_in(const EnergySpan& gap, const EnergySpan& other, const AccountingRules& rules) {
-  if (!other.is_gap || other.to.cycle == Cycle{} || other.to.cycle >= other.from.cycle)
-    return false;
-  const std::int64_t cycles = other.from.cycle - gap.from.cycle;
-  const double by_clock_s = std::chrono::duration<double>(other.from.at - gap.from.at).count();
-  const double by_cycles_s = static_cast<double>(cycles) * in_s(rules.cycle_length);
-  return cycles >= 0 && std::abs(by_clock_s - by_cycles_s) < in_s(tolerated_skew) &&
-         other.to.at < gap.to.at;
-}
-
-bool is_borne_out(const EnergySpan& gap, const EnergySpan& other,
-                  std::span<const EnergySpan> pieces, const Ratings& ratings) {
-  return other.from.at < gap.to.at && gap.from.at < other.to.at &&
-         added_j(gap, pieces) <= unsaved_s * ratings.power_w;
+std::vector<EnergySpan> folded(std::span<const EnergySpan> spans) {
+  std::vector<EnergySpan> joined;
+  for (const EnergySpan& span : spans) {
+    if (joined.empty() || !may_join(joined.back(), span)) {
+      joined.push_back(span);
+    } else {
+      joined.back().to = span.to;
+      joined.back().totals += span.totals;
+    }
+    joined.back().watched_since = {};
+    joined.back().whole_cycles = joined.back().cycles();
+    joined.back().is_folded = true;
+  }
+  return joined;
 }
 
 }  // namespace tidal::gateway

@@ -60,7 +60,7 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
           {setup_.index, setup_.schedule, setup_.folder, setup_.names, &locks_, setup_.is_running}),
       calls_(loop),
       energy_(gateway.view(), loop, setup_.folder, ledgers_.accounts()),
-      backfill_(energy_, loop, setup_.transport, ledgers_.accounts(), ledgers_.audit()),
+      backfill_(energy_, loop, setup_.transport, ledgers_.accounts()),
       router_(loop, credentials_, trail_, {setup_.schedule.config.gateways, setup_.index}),
       account_routes_(router_, credentials_, passwords_,
                       setup_.schedule.config.gateways.at(setup_.index).trusted_proxies),
@@ -144,7 +144,7 @@ Departure Api::departure() {
                     turbine));
     return Departure::failed;
   }
-  return backfill_.has_only_copy() ? Departure::failed : worst;
+  return worst;
 }
 
 // From the audit trail to the orders, these are in the order that a setpoint passes them, so that
