@@ -63,7 +63,7 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
           {setup_.index, setup_.schedule, setup_.folder, setup_.names, &locks_, setup_.is_running}),
       calls_(loop),
       energy_(gateway.view(), loop, setup_.folder, ledgers_.accounts()),
-      backfill_(energy_, loop, setup_.transport, ledgers_.accounts(), ledgers_.audit()),
+      backfill_(energy_, loop, setup_.transport, ledgers_.accounts()),
       router_(loop, credentials_, trail_, {setup_.schedule.config.gateways, setup_.index}),
       account_routes_(router_, credentials_, passwords_,
                       setup_.schedule.config.gateways.at(setup_.index).trusted_proxies),
@@ -140,8 +140,7 @@ Departure Api::departure() {
   const Departure of_witness = handover_.departure();
   if (worst != Departure::done) return worst;
   if (of_witness == Departure::failed) log_error(handover_.shortfall());
-  if (of_witness != Departure::done) return of_witness;
-  return backfill_.has_only_copy() ? Departure::failed : worst;
+  return of_witness;
 }
 
 // From the audit trail to the orders, these are in the order that a setpoint passes them, so that
