@@ -16,6 +16,7 @@
 #include <thread>
 
 #include "core/sensors/sensor_monitor.hpp"
+#include "turbine/drivers/back_off.hpp"
 #include "turbine/drivers/driver.hpp"
 #include "turbine/drivers/request_schedule.hpp"
 #include "turbine/drivers/scan_watch.hpp"
@@ -58,10 +59,12 @@ class DriverThread {
     Instant measured;
   };
   struct PolledDevice {
-    std::array<PolledChannel, max_input_signals + max_turbine_faults> channels{};
+    std::array<PolledChannel, max_channels> channels{};
     Instant alive_until = Instant::max();  // while the scan counter stands, when it last changed
     bool write_failed = false;
     bool is_beat_late = false;
+    Duration read_took{};   // by the last poll, without the writes between its requests
+    Duration write_took{};  // by the last demand, while demands keep coming
     std::uint64_t demand_scanned = 0;
     std::array<char, 256> problem{};
   };
@@ -75,6 +78,7 @@ class DriverThread {
   void write_what_is_due();
   [[nodiscard]] bool may_enter_safe_state() const;
   void read_channels();
+  void back_off(BackOff& call, Instant began, bool has_failed);
   void between_requests();
   void begin_request();
   void take_scan_count(std::optional<double> count);
@@ -96,9 +100,13 @@ class DriverThread {
   DeviceProblem read_problem_;
   DeviceProblem write_problem_;
   Instant asked_at_;  // when the request in progress began
-  std::bitset<max_input_signals + max_turbine_faults + 1> given_;  // in this poll
+  std::bitset<max_channels + 1> given_;  // in this poll
   Duration slowest_reply_{};                                       // in this poll
+  Duration writing_{};       // in this poll
   RequestSchedule schedule_{timing_.demand_lifetime};
+  BackOff reading_{signals_.stale_after(standard_input::rotor_speed) + least_patience};
+  BackOff making_safe_ = reading_;
+  bool do_demands_come_ = false;
   bool has_written_ = false;
   std::uint64_t demand_taken_ = 0;  // or the safe state in its place
   std::uint64_t taken_at_last_count_ = 0;
@@ -109,6 +117,7 @@ class DriverThread {
   TripleBuffer<PolledDevice> from_device_;
   TripleBuffer<PostedDemand> to_device_;
   sem_t wake_{};  // unlike a condition variable, it is signalled without a lock
+  std::atomic<Instant> hangs_from_ = Instant::max();  // unless the read has returned by then
   std::atomic<bool> is_ending_ = false;
   std::thread thread_;
 };
