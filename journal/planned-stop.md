@@ -46,7 +46,7 @@ Two things were wrong in the first plan for mixed sites:
 | `library.StartsUnderTheLastRelease` | `AHeldSiteKeepsItsHoldAndItsLibrary`, for formats 12 and 13. No old service outlives a planned stop to start a new host program |
 | three `ShownLocks` tests, of hiding an untaken lock | `UntakenLocks.IncludeEachNewOneUntilTheDeviceHasTakenAWrite`, and `LockConfirmation.NeedsATakenWriteEvenOnceTheUnitHasLostItsMajority`. A sample now always shows every lock |
 | `StoresItsLastRateAsAGuessWhileItLacksAnOrder`, and the planted bug `an-order-is-stored-with-no-rate` | `StoresNoRateWhileItLacksAnOrder` |
-| the halves of `RollsOutAndBackAndIsRaisedWithNoMissedCycle` and `OneMayGetAReplicaThatVotesAgainButIsNotYetHeard` that began in format 12 | their other halves, unchanged |
+| the halves of `RollsOutAndBackAndIsRaisedWithNoMissedCycle`, `KeepsToEachLimitThoughTurbinesGiveMoreOrLessThanTheLawAssumes` and `OneMayGetAReplicaThatVotesAgainButIsNotYetHeard` that began in format 12 | their other halves, unchanged |
 
 Tests that were changed:
 

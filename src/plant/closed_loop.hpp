@@ -26,7 +26,6 @@ class ClosedLoop {
     const bool latched = latch().is_set();
     LawInput input{sensors, setpoints, latched, elapsed_, rotor().ratings()};
     input.signals = {&signals_, &model.instruments().measurements()};
-    input.format = newest_format;
     actuation = control(memory, input);
     elapsed_ = 0ns;
     const Command command{.cycle = cycle_,

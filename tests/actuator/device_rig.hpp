@@ -115,14 +115,13 @@ class DeviceRig {
   Rotor rotor{traits_.true_ratings()};
   DeviceControl control{signals()};
   Setpoints setpoints;
-  Format format = newest_format;
   double flow_factor = 1;
   bool is_link_down = false;
   std::array<std::function<double(double)>, 5> faults;  // from the last reading to the next
   std::function<double(double)> second_fault;
   bool has_switch_tripped = false;
   bool does_switch_stop_the_rotor = true;
-  std::optional<Demand> written;                        // nothing while the PLC is left alone
+  std::optional<Demand> written;  // nothing while the PLC is left alone
   double top_speed_rad_s = 0;
   double top_braked_rad_s = 0;  // at which the PLC was told to brake
   double added_torque_nm = 0;   // the most by which it was told more than the actuator demanded
@@ -161,7 +160,6 @@ class DeviceRig {
     actuator_.check_overspeed(control.speed_rad_s(), cycle_, log_);
     actuator_.open(cycle_, true, log_);
     LawInput input{control.sensors(), setpoints, latch().is_set(), cycle, traits_.ratings};
-    input.format = format;
     if (std::exchange(is_switching_, false)) input.handover = commanded_;
     commanded_ = law_(memory_, input);
     actuator_.check_sensors(control.instruments().alarm(), cycle_, log_);
@@ -235,7 +233,8 @@ class DeviceRig {
     };
     for (std::size_t input = 0; input < truth.size(); ++input) {
       if (now_ % traits_.update[input] != 0ns) continue;
-      take(measured_[input], faults[input], truth[input] * traits_.gain[input], traits_.step[input]);
+      take(measured_[input], faults[input], truth[input] * traits_.gain[input],
+           traits_.step[input]);
     }
     const double twist = 1 + traits_.second_ripple * std::sin(3 * std::numbers::pi * in_s(now_));
     const double second = filtered_speed(1, traits_.second_filter) * traits_.second_gain * twist;

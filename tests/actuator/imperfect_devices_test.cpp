@@ -64,16 +64,11 @@ TEST(ASlowSpeedSensor, SwingsNoTurbineAboveItsLimit) {
   }
 }
 
-bool is_braked_in_a_storm(Format format) {
+TEST(BladesThatStopShortOfFeather, AreParkedInAStorm) {
   DeviceRig rig{{.end_stop_deg = 86}};
-  rig.format = format;
   rig.flow_factor = 1.5;
   rig.run_for(30s);
-  return !rig.latch().is_set() && rig.written && rig.written->brake;
-}
-
-TEST(BladesThatStopShortOfFeather, AreParkedInAStorm) {
-  EXPECT_TRUE(is_braked_in_a_storm(newest_format));
+  EXPECT_TRUE(!rig.latch().is_set() && rig.written && rig.written->brake);
 }
 
 // Returns the most that the power then exceeds a limit of 300 kW by.

@@ -97,7 +97,6 @@ class LimitedFarm {
 
   std::deque<Turbine> turbines;
   bool has_gateway = true;
-  Format format = newest_format;
   Duration time_to_audit{};
   Duration time_to_save{};  // an order in the ledger
 
@@ -123,7 +122,6 @@ class LimitedFarm {
       input.sensors.power_w = rounded(turbine.metered_w);
       sensors = input.sensors;
       input.export_cap_w = export_cap_for_law(turbine.state);
-      input.format = format;
       return turbine.loop.law(memory, input);
     });
     const bool is_generating = turbine.loop.actuation.mode == Mode::generating;
@@ -489,17 +487,14 @@ TEST(ExportControl, KeepsToEachLimitThoughTurbinesGiveMoreOrLessThanTheLawAssume
   for (const auto& [first, second] :
        {std::pair{1.03, 1.03}, {1.05, 1.0}, {0.97, 0.97}, {1.2, 1.2}}) {
     SCOPED_TRACE(first);
-    for (const Format format : {Format{12}, newest_format}) {
-      LimitedFarm farm{2, SeaProfile::flood};
-      farm.format = format;
-      farm.turbines[0].gain = first;
-      farm.turbines[1].gain = second;
-      for (const double part_of_rated : {0.85, 0.2, 0.6}) {
-        farm.limit(part_of_rated);
-        farm.run(60s);
-      }
-      expect_within_band(farm);
+    LimitedFarm farm{2, SeaProfile::flood};
+    farm.turbines[0].gain = first;
+    farm.turbines[1].gain = second;
+    for (const double part_of_rated : {0.85, 0.2, 0.6}) {
+      farm.limit(part_of_rated);
+      farm.run(60s);
     }
+    expect_within_band(farm);
   }
 }
 

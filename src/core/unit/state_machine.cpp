@@ -253,8 +253,7 @@ void StateMachine::run_law(const LogEntry& entry, Duration elapsed, bool is_rest
                  .elapsed = elapsed,
                  .ratings = ratings_,
                  .export_cap_w = export_cap_for_law(state_),
-                 .signals = {signals_.get(), &entry.measurements},
-                 .format = format()};
+                 .signals = {signals_.get(), &entry.measurements}};
   Trip unlatched = is_trip(entry.stop) ? Trip::none : state_.actuation.trip;
   LawFault& fault = state_.law.fault;
 

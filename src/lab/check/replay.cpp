@@ -80,7 +80,6 @@ class LawReplay {
     if (step.begins_run && !failed_) begin_afresh(input);
     follow_delay(step, input);
     if (const Configured* record = configured_by(step.hash)) configuration_ = record->configuration;
-    input.format = configuration_.format;
     // Before the first format, a unit and even a library's wrapper computed in other ways.
     known_ &= configuration_.format == 0 || configuration_.format >= first_format;
     switch_law_if_due(*sample, input);
