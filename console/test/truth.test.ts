@@ -72,7 +72,7 @@ describe("the console", () => {
     await button(page, "Confirm").click();
     await button(page, "Stop").click();
     await eventually("the stop", async () => (await statusOf(4, 1)).run === false);
-    await sleep(3000);
+    await sleep(5000); // after which it must catch up before it takes a login's call
     array.signal("CONT", "gateway 0");
     await eventually("the late copies", async () => {
       const { entries } = await array.call("/audit?who=olga&limit=10", undefined, 1);
@@ -80,10 +80,7 @@ describe("the console", () => {
     });
     await page.evaluate("location.hash = '#/audit'");
     await page.getByText("olga, by token scada").waitFor();
-    await page
-      .getByText(/passed over this copy|sent 2 times/)
-      .first()
-      .waitFor();
+    await page.getByText("passed over this copy").first().waitFor();
     await shot(page, "audit");
     assert.equal(await page.getByText(/^Refused/).count(), 0);
   });
@@ -109,6 +106,7 @@ describe("the console", () => {
       [shelved.id],
     );
     await restartAll();
+    await eventually("the shelving to end", async () => (await alarms("shelved")).length === 0);
     for (const { id } of await alarms("current")) await array.call(`/alarms/${id}/acknowledge`, {});
     await sleep(2000);
     assert.equal((await stop()).shelved, undefined);

@@ -8,7 +8,7 @@
 
 **Cause:** A shelving covered every stop of its turbine that had the same cause.
 
-**Fix:** A shelving names one occurrence. For a safe stop it covers that alone.
+**Fix:** A shelving names one occurrence. For a safe stop it covers that alone, and ends at the restart.
 
 **Test:** `AlarmTable.AShelvedStopCoversNoLaterStopWhateverItsCause` and `console/test/truth.test.ts`.
 

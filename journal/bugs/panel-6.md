@@ -8,7 +8,7 @@
 
 **Cause:** All safe stops had one piece of advice.
 
-**Fix:** The advice depends on the cause, names a power cut where that is likely, and says what to check. The turbine's page shows it above Restart.
+**Fix:** The advice depends on the cause, names a power cut where that is likely, and says what to check. The turbine's page shows it below Restart.
 
 **Test:** `console/test/truth.test.ts`.
 

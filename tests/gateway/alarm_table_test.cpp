@@ -122,7 +122,8 @@ TEST(AlarmTable, AShelvedStopCoversNoLaterStopWhateverItsCause) {
        {stopping(2000, "unproven"), stopping(2000, "overspeed"), from_an_old_disk}) {
     const std::vector events{first, shelving_of(first, 1100, 9000), answer(first, clear, 1500),
                              later};
-    EXPECT_EQ(shelved_in(table_of(events), 3000), "S-");
+    EXPECT_EQ(shelved_in(table_of({events[0], events[1]}), 1200), "S");
+    EXPECT_EQ(shelved_in(table_of(events), 3000), "--");
   }
 }
 

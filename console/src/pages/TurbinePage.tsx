@@ -195,8 +195,8 @@ function Setpoints({ id, hold, advice }: { id: number; hold: Unit["hold"]; advic
   const turbine = turbines.value[id]!;
   return (
     <Panel title="Setpoints" tools={`Revision ${number(turbine.revision)}`}>
-      {turbine.stop && advice && <p class="advice">{advice}</p>}
       {hold ? <BlockedColdStart id={id} hold={hold} /> : <Operate chosen={[turbine]} />}
+      {turbine.stop && advice && <p class="advice">{advice}</p>}
     </Panel>
   );
 }

@@ -164,6 +164,8 @@ const Shelving* AlarmTable::shelf_of(const Alarm& alarm, const ClockReadings& no
   LamportStamp shelved_at;
   LamportStamp rest_over_at;
   const bool is_active = alarm.is_active();
+  if (!is_active && alarm.traits().kind == AlarmKind::safe_stop)
+    return nullptr;  // it was restarted
   const bool is_over = alarm.is_over();
   for (const Occurrence& one : alarm.occurrences) {
     const Shelving* shelving = shelves_.covering(one, now);
@@ -175,7 +177,7 @@ const Shelving* AlarmTable::shelf_of(const Alarm& alarm, const ClockReadings& no
     const bool stood_then = !one.cleared || shelving->made.stamp <= one.cleared->stamp;
     if (stood_then) shelved_at = std::max(shelved_at, shelving->made.stamp);
     if (one.cleared && is_active) continue;
-    if (!is_over || (one.is_latest && one.raised().point.stop == Cycle{})) shown = shelving;
+    if (!is_over || one.is_latest) shown = shelving;
   }
   return rest_over_at <= shelved_at ? shown : nullptr;
 }
