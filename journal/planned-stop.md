@@ -55,5 +55,6 @@ Tests that were changed:
 - `AFlippedBit.ThatIsTheSameInTwoReplicasBeforeTheirStepsMakesNoPair` allows two missed cycles, and then compared the command with that of a unit which had missed none. But its law hashes the sensors, which a missed cycle may change. It had passed by the luck of that hash, which two new ratings ended. Its law now ignores the sensors, and still remembers a flipped bit for ever.
 - `CanBeForcedFromTheNewestDiskThoughThatCannotSave` ran in format 12, where no disk could show that its hosts were synced. It now fails the disk at each of 60 moments of the move, demands the same of each run, and demands that some need the force.
 - The fixtures' history is asked for until one second later, and must still have every old value. The fixture of format 13 showed that the last second of a span may be rounded away after a restart, by 2826b930 too, though its row is on disk.
+- `AnArrayKeepsEverything` still demands the old shelving after the upgrade. After it has restarted that turbine, it now demands that the shelving has ended.
 - The campaign's upgrades all go from format 14 to the rehearsal's. Seven in ten used to go from 12 to 13. No other draw of a seed has changed.
 - `RecordsAreExportedAndChecked` demands that the replay of formats 12 and 13 is reported as not judged, where format 12's was judged.

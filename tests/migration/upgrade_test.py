@@ -16,7 +16,7 @@ from subprocess import PIPE
 import facts
 from facts import HOSTS, LATCHED, LOCKED, OTHER_LAW, STOPPED, TURBINES
 from harness.client import Client
-from harness.launcher import GATEWAYS, PLANT, LocalArray, Site, eventually, send_signal
+from harness.launcher import GATEWAYS, PLANT, ROOT, LocalArray, Site, eventually, send_signal
 
 
 class StoredSite(Site):
@@ -121,6 +121,8 @@ def test_up(tidal, scratch, _release):
         require_everything(client, said)
         require_old_orders_can_be_undone(client, said)
         put_back_old_disks(array, client, stored)
+        said["ledgers"]["shelved"] = []  # the restart has ended that stop's shelving
+        assert facts.ledger_facts(client, 0)["shelved"] == []
         require_ledgers(client, said)
         assert facts.turbine_facts(client, 1)["locks"] == []
     finally:
@@ -202,10 +204,21 @@ def test_check(tidal, scratch, _release):
 
     config = site.site / "array.toml"
     config.write_text(config.read_text().replace("[[plant]]\n", "[[plant]]\nreal = true\n"))
-    (site.site / "maps").mkdir()
-    for turbine in 1, 4:
-        (site.site / f"maps/{turbine}.toml").write_text("[modbus]\n")
-    assert re.findall(r"maps/(\d).toml", obstacles_at(site.site)) == ["1", "4"]
+    maps = site.site / "maps"
+    maps.mkdir()
+    example = (ROOT / "examples/driver/files.toml").read_text().partition("[[fault]]")[0]
+    one_speed = re.sub(r"\[second_speed\][^[]*", "", example)
+    for turbine, text, driver in (
+        (1, one_speed, "libfiles.so"),
+        (2, example, "libfiles.so"),
+        (4, example, "libof_the_last_release.so"),
+    ):
+        shutil.copy(next(tidal.parent.glob(f"tests/**/{driver}")), maps)
+        text = text.replace("libfiles.so", driver).replace("/run/turbine", f"{scratch}/{turbine}")
+        (maps / f"{turbine}.toml").write_text(text)
+    first, second = obstacles_at(site.site).split("\n" + str(maps))
+    assert "maps/1.toml" in first and "second_speed" in first, first
+    assert "4.toml" in second and "tidal_driver_write_safe_values" in second, second
 
 
 def test_backup(tidal, scratch, _release):
