@@ -127,21 +127,7 @@ Change change_of(const ChangeV11& old) {
 }
 
 Record record_of(const RequestedV11& old) {
-  using enum RequestOutcome;
-  return Requested{.request = RequestId{old.request},
-                   .change = change_of(old.change),
-                   .curtailment = old.curtailment,
-                   .outcome = chosen(old.outcome, saved, refused, unknown),
-                   .revision = {old.revision},
-                   .start = {old.start},
-                   .due = time_of(old.due),
-                   .sent = time_of(old.sent),
-                   .retried = old.retried,
-                   .seen = revision_of(old.seen),
-                   .named_start = {old.named_start},
-                   .before = old.before ? std::optional{to_live(*old.before)} : std::nullopt,
-                   .conflict = old.conflict,
-                   .seen_in = GenerationId{old.seen_in.value}};
+  return requested_of(old, change_of(old.change), GenerationId{old.seen_in.value});
 }
 
 Record record_of(const FaultV11& old) {

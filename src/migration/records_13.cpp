@@ -120,21 +120,7 @@ Change live_change(const ChangeV13& old) {
 }
 
 Record live_record(const RequestedV13& old) {
-  using enum RequestOutcome;
-  return Requested{.request = RequestId{old.request},
-                   .change = live_change(old.change),
-                   .curtailment = old.curtailment,
-                   .outcome = chosen(old.outcome, saved, refused, unknown),
-                   .revision = {old.revision},
-                   .start = {old.start},
-                   .due = time_of(old.due),
-                   .sent = time_of(old.sent),
-                   .retried = old.retried,
-                   .seen = revision_of(old.seen),
-                   .named_start = {old.named_start},
-                   .before = old.before ? std::optional{to_live(*old.before)} : std::nullopt,
-                   .conflict = old.conflict,
-                   .seen_in = GenerationId{old.seen_in}};
+  return requested_of(old, live_change(old.change), GenerationId{old.seen_in});
 }
 
 Record live_record(const FaultV13& old) {

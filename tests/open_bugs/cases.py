@@ -1,6 +1,5 @@
 """Finds the open bugs' cases in journal/bugs, and knows how each kind is run and judged."""
 
-import os
 import re
 import sys
 from collections.abc import Callable
