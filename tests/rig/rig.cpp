@@ -84,10 +84,9 @@ NodeConfig Rig::config_of(ReplicaIndex index) const {
   config.timetable.timing.clock_bound = clock_bound_;
   config.was_added = was_added_;
   config.signals = signals_;
-  if (has_one_gateway_) {
-    std::erase_if(config.peers,
-                  [](const Peer& peer) { return peer.id.is_gateway() && peer.id.unit > 0; });
-  }
+  if (has_one_gateway_)
+    config.peers.erase_if(
+        [](const Peer& peer) { return peer.id.is_gateway() && peer.id.unit > 0; });
   return config;
 }
 

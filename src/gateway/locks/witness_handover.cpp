@@ -14,7 +14,7 @@ using Json = nlohmann::json;
 
 constexpr std::size_t page_turbines = 250;
 constexpr Duration question_pause = 50ms;
-constexpr Duration longest_handover = 5s;
+constexpr Duration longest_handover = 15s;  // as long as the ledgers wait for a stalled gateway
 
 // A message is one line of text.
 std::string text_of(const WitnessCopies& copies, Format format) {
