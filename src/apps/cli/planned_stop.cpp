@@ -4,6 +4,7 @@
 
 #include "client/upgrade.hpp"
 #include "config/config.hpp"
+#include "core/schedule/plan.hpp"
 #include "gateway/orders/setpoints.hpp"
 #include "law/installed_libraries.hpp"
 #include "migration/folders/migrate.hpp"
