@@ -19,3 +19,6 @@ before its stop, such as a value that is stuck for minutes, is still not seen to
 The tests of the recorder that list its rows exactly now list the lead-in too, and run four cycles longer to send it.
 `BlackBoxTest.HasNoRoomForARestartWhileItCouldLoseAnUnheardStop` demands that every cycle around each stop is heard, as before, and no longer
 that nothing else is.
+
+The console's test of a recording exported it as soon as one missed cycle showed, and demanded the last cycle before the stop. It failed once, on a
+recording that had arrived up to two cycles before. It now also waits for the first stopped cycle.

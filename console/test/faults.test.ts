@@ -65,6 +65,7 @@ describe("when controllers fail", () => {
 
     const showsTheRecording = async () => {
       await page.getByRole("list", { name: "Missed" }).getByRole("listitem").first().waitFor();
+      await page.getByRole("list", { name: "Stopped" }).getByRole("listitem").first().waitFor();
       const [download] = await Promise.all([
         page.waitForEvent("download"),
         button(page, "Export CSV").click(),
