@@ -18,8 +18,9 @@ struct Ratings {
   double gear_ratio = 53;
   double radius_m = 10;
   double inertia_kg_m2 = 484'025;
-  // The pitch drive follows its demand as a second-order lag with this corner frequency.
-  double pitch_bandwidth_hz = 1;
+  // The pitch drive follows its demand as a second-order lag with this corner frequency. The
+  // reference model has no lag, so the default is the highest. A real turbine's map must state it.
+  double pitch_bandwidth_hz = 10;
   // The power at the turbine's meter, as a share of the power at the generator's shaft.
   double efficiency = 0.944;
 
@@ -39,6 +40,11 @@ struct Ratings {
   // Where the turbine's own overspeed switch trips. This is above the law's limit,
   // `overspeed_rad_s`, so that a working law trips first.
   [[nodiscard]] constexpr double trip_speed_rad_s() const { return 1.25 * speed_rad_s(); }
+
+  // By how long the blades trail a demand that moves steadily.
+  [[nodiscard]] constexpr double pitch_lag_s() const {
+    return pitch_damping / (std::numbers::pi * pitch_bandwidth_hz);
+  }
 
   // The generator can hold this for the few seconds that the pitch drive needs to catch up.
   [[nodiscard]] constexpr double peak_torque_nm() const { return 1.3 * torque_nm; }

@@ -31,8 +31,11 @@ class ModbusDriver final : public Driver {
   DeviceProblem write(std::span<const double> outputs, WriteDeadline deadline) override;
   DeviceProblem enter_safe_state() override;
   WriteDeadline take_turn_from(WriteDeadline earliest) override;
+  [[nodiscard]] bool has_timeouts() const override { return true; }
   std::vector<ChannelRead> read_back() override;
   [[nodiscard]] std::vector<OtherDecoding> other_decodings(std::size_t channel) const override;
+  [[nodiscard]] std::vector<OtherDecoding> other_decodings_of_output(
+      std::size_t output) const override;
   [[nodiscard]] RequestCounts requests() const override {
     return {static_cast<int>(read_blocks_.size()), static_cast<int>(write_blocks_.size())};
   }
@@ -51,6 +54,8 @@ class ModbusDriver final : public Driver {
   // These take an index into `written_`.
   [[nodiscard]] std::optional<double> safe_value(std::size_t index) const;
   std::optional<ModbusFailure> write_safe_value(std::size_t index);
+  static std::vector<OtherDecoding> decoded_otherwise(const ModbusPoint& point,
+                                                      const PointRead& read);
   static std::vector<ChannelRead> decoded(std::span<const ModbusPoint> points,
                                           std::span<const PointRead> reads);
 
@@ -63,6 +68,7 @@ class ModbusDriver final : public Driver {
   std::vector<std::vector<std::uint16_t>> last_taken_;  // of each of those; empty at first
   ModbusConnection connection_;
   std::vector<PointRead> last_read_;
+  std::vector<PointRead> last_read_back_;
   std::function<void()> between_requests_;
   int heartbeat_ = 0;
   bool is_silent_ = false;  // no request of the last poll was answered
