@@ -13,7 +13,10 @@ had failed. So the queue is for each address and port, with turns half a second 
 
 We had also missed that exceptions 10 and 11 are silence. A poll went on to ask for each of its blocks, and the safe state for each of its points, at 80 ms apiece.
 
-**What is left.** Until its turbine has stopped, a silent unit is asked as often as ever, since it may only have lost a reply. A gateway that waits much longer than 80 ms, or two units that die at one moment,
+**That was not enough.** The dead unit's share of the gateway fell from 94% to 16%, and a restart now helped, but the neighbour still stopped. We had guessed that it would outlast the 200 ms in which the other turbine stops.
+Its poll and its demand are three requests, and each waited 80 ms. So when a gateway itself says that it cannot reach a unit, the pauses begin after the second silent request, though demands still come.
+
+**What is left.** A gateway that waits much longer than 80 ms, or two units that die at one moment,
 can therefore still stop a neighbour once. A restart then helps, if the gateway's timeout is short enough.
 
 ## A refused safe state

@@ -175,6 +175,37 @@ TEST(ModbusConnection, TakesAMissingInterfaceForADeviceThatIsDown) {
   EXPECT_THAT(failure_of_read(connection).text, HasSubstr("no such interface"));
 }
 
+TEST(AbsentUnit, IsSparedAfterMoreThanOneLostReplyIfItsGatewaySaysThatItIsSilent) {
+  const AbsentUnit::Instant start{1h};
+  for (const bool gateway_says_so : {true, false}) {
+    AbsentUnit unit;
+    unit.on_silence(start, start + 120ms, gateway_says_so);
+    EXPECT_TRUE(unit.may_be_asked(start + 120ms));
+    unit.on_silence(start + 120ms, start + 160ms, false);
+    EXPECT_EQ(unit.may_be_asked(start + 500ms), !gateway_says_so);
+    EXPECT_TRUE(unit.may_be_asked(start + 560ms));
+    unit.on_answer();
+    unit.on_silence(start + 1s, start + 1'080ms, true);
+    EXPECT_TRUE(unit.may_be_asked(start + 1'080ms));
+  }
+}
+
+// A stall lets it ask again, but only once for each pause that has passed.
+TEST(ModbusConnection, LeavesAGatewayAloneThatCannotReachItsUnitThoughDemandsStillCome) {
+  Plc gateway;
+  ModbusConnection connection{gateway.address()};
+  gateway.ask("silent 255");
+  const auto began = std::chrono::steady_clock::now();
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_EQ(failure_of_read(connection).exception, 11);
+    EXPECT_TRUE(connection.write(holding, 100, Words{1}));
+  }
+  const auto pauses = (std::chrono::steady_clock::now() - began) / 400ms;
+  EXPECT_LE(std::ranges::count(gateway.ask("requests"), ' ') + 1, 2 + pauses);
+  gateway.ask("silent");
+  EXPECT_TRUE(eventually([&] { return !connection.write(holding, 100, Words{1}); }));
+}
+
 TEST(ModbusConnection, RefusesADescriptorThatWouldOverflowLibmodbus) {
   const Plc plc;
   rlimit limit{};
@@ -358,7 +389,7 @@ TEST(ModbusDriver, AsksAUnitThatItsGatewayCannotReachOnlyOnceInEachCall) {
   Plc plc;
   const auto driver = open_driver(parsed(plc.map()));
   driver->between_requests([] {});
-  plc.ask("silent 255");
+  plc.ask("next 11 11 11 11");
   driver->read();
   plc.ask("requests");
   driver->read();

@@ -179,12 +179,27 @@ std::optional<ModbusFailure> ModbusConnection::write(ModbusTable table, int addr
   return ask(request, echo, {}, deadline);
 }
 
-// libmodbus would take a reply with another unit id, length or address, and its raw requests all
-// have one transaction id. So it only receives here.
 std::optional<ModbusFailure> ModbusConnection::ask(std::span<const std::uint8_t> request,
                                                    std::span<const std::uint8_t> echo,
                                                    std::span<std::uint8_t> data,
                                                    WriteDeadline deadline) {
+  const auto began = steady_clock::now();
+  if (!absent_.may_be_asked(began)) return last_failure_;
+  last_failure_ = ask_now(request, echo, data, deadline);
+  if (last_failure_ && last_failure_->is_silence()) {
+    absent_.on_silence(began, steady_clock::now(), last_failure_->exception != 0);
+  } else {
+    absent_.on_answer();
+  }
+  return last_failure_;
+}
+
+// libmodbus would take a reply with another unit id, length or address, and its raw requests all
+// have one transaction id. So it only receives here.
+std::optional<ModbusFailure> ModbusConnection::ask_now(std::span<const std::uint8_t> request,
+                                                       std::span<const std::uint8_t> echo,
+                                                       std::span<std::uint8_t> data,
+                                                       WriteDeadline deadline) {
   const Pdu sent = framed(++transaction_, server_.unit_id, request, 0);
   const Pdu expected = framed(transaction_, server_.unit_id, echo, data.size());
   Pdu reply;

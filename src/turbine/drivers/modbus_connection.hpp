@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "core/base/time.hpp"
+#include "turbine/drivers/absent_unit.hpp"
 #include "turbine/drivers/driver.hpp"
 #include "turbine/drivers/modbus_points.hpp"
 
@@ -68,6 +69,9 @@ class ModbusConnection {
   std::optional<ModbusFailure> ask(std::span<const std::uint8_t> request,
                                    std::span<const std::uint8_t> echo, std::span<std::uint8_t> data,
                                    WriteDeadline deadline);
+  std::optional<ModbusFailure> ask_now(std::span<const std::uint8_t> request,
+                                       std::span<const std::uint8_t> echo,
+                                       std::span<std::uint8_t> data, WriteDeadline deadline);
   [[nodiscard]] ModbusFailure no_reply() const;
   ModbusFailure broken_by(int error);
 
@@ -78,6 +82,8 @@ class ModbusConnection {
   Duration reply_{};    // what the last of the others took
   std::uint16_t transaction_ = 0;
   std::optional<std::uint16_t> missing_reply_;  // its transaction
+  AbsentUnit absent_;
+  std::optional<ModbusFailure> last_failure_;
   std::unique_ptr<LibmodbusContext> context_;
 };
 
