@@ -420,11 +420,11 @@ TEST_F(AColdStart, FromOldDisksGetsItsFormatBackBeforeItIsConfirmed) {
       if (it.build.laws.empty()) it.build.laws.push_back(it.configuration.law);
     });
   };
-  show_format(newest_format);
+  show_format(rehearsal_format);
   lock(olga, "divers");
   restart_both([&] {
     cold_start_from(first_disks);
-    show_format(oldest_format);
+    show_format(newest_format);
   });
   const std::vector<Configuration>& wanted = machines[0].array.replica(1, 0).wanted;
   pass(200ms);
@@ -501,19 +501,6 @@ TEST_F(ALatch, ThatARestartLiftedWhileTheGatewaysWereAwayHoldsNothing) {
   EXPECT_TRUE(!is_held() && unit().newest.setpoints.run);
 }
 
-TEST_F(ALatch, ThatIsLostWithNoColdStartHasItsTurbineSwitchedOffOnce) {
-  report(1, [](Report& it) { it.configuration.format = 12; });
-  show(leak, 0);
-  serve(500ms);
-  show({}, 2);
-  serve(500ms);
-  ASSERT_FALSE(unit().newest.setpoints.run);
-  EXPECT_THAT(audited("setpoints")["detail"].dump(), HasSubstr("turbine_fault"));
-  post(olga, "setpoints", {{"turbines", {1}}, {"run", true}});
-  serve(2s);
-  EXPECT_TRUE(unit().newest.setpoints.run);
-}
-
 TEST_F(ALatch, ThatIsLostWithNoColdStartIsLatchedAgain) {
   show(leak, 0);
   serve(500ms);
@@ -522,6 +509,7 @@ TEST_F(ALatch, ThatIsLostWithNoColdStartIsLatchedAgain) {
   EXPECT_TRUE(unit().sample.feedback.latch.needs_restart());
   EXPECT_FALSE(unit().newest.setpoints.run);
   EXPECT_EQ(shown()["earlier_cause"], "turbine_fault");
+  EXPECT_THAT(audited("setpoints")["detail"].dump(), HasSubstr("turbine_fault"));
 }
 
 TEST_F(ALatch, ThatWasLatchedAgainAndLiftedIsSettledForAGatewayThatReturns) {
@@ -763,6 +751,7 @@ TEST(AWitnessFile, KeepsEveryTurbineOfALargeFarm) {
   WitnessEntries entries(600);
   entries[0].seal.top = {3};
   entries[599].added.push_back(LockId{7});
+  std::filesystem::create_directory(folder / "gateway");
   WitnessFile file{folder / "gateway"};
   ASSERT_THAT(file.load(), IsEmpty());
   ASSERT_TRUE(file.save(entries));

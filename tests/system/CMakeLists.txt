@@ -58,7 +58,7 @@ script_test(system.CommandsExitWith0OnlyAtTheirEndState SIDE_BY_SIDE python3 tri
             a_restore_does_not_take_an_older_backups_export_limit_for_a_later_one
             a_logout_ends_the_session_at_gateways_that_are_apart
             a_growth_waits_for_an_undrain_but_not_for_a_restart)
-script_test(system.BackupsAndLateDisksLoseNothing SIDE_BY_SIDE python3 trials_test.py
+script_test(system.BackupsLoseNothing SIDE_BY_SIDE python3 trials_test.py
             a_backup_has_what_either_of_two_parted_gateways_has_saved
             a_restore_gives_an_account_that_was_made_again_its_tokens
             a_restore_that_cannot_switch_the_law_runs_no_turbine_on_reset_parameters
@@ -68,8 +68,12 @@ script_test(system.BackupsAndLateDisksLoseNothing SIDE_BY_SIDE python3 trials_te
             a_restore_undoes_no_law_beside_a_turbine_that_was_never_heard
             a_restore_undoes_no_law_or_parameter_that_is_set_while_it_runs
             a_restore_undoes_its_own_stop_whatever_limits_are_set_meanwhile
-            no_library_counts_as_unused_while_a_turbine_is_held
-            disks_that_are_mounted_late_keep_what_they_have)
+            no_library_counts_as_unused_while_a_turbine_is_held)
+script_test(system.NoServiceUsesTheFolderBeneathItsDisk SIDE_BY_SIDE python3 trials_test.py
+            disks_that_are_mounted_late_in_any_order_keep_every_order
+            disks_that_drop_out_in_service_are_failing_and_never_empty)
+script_test(system.GatewaysHandOverWhatTheyWitnessed SIDE_BY_SIDE python3 trials_test.py
+            gateways_whose_disks_are_replaced_in_turn_keep_what_they_witnessed)
 script_test(system.AStageUndoesNothingAndCanBeFinished SIDE_BY_SIDE python3 trials_test.py
             a_repeated_growth_starts_no_turbine_whose_unit_has_lost_its_stop
             a_retirement_keeps_an_edit_and_goes_on_once_the_unit_has_ended
@@ -80,6 +84,12 @@ script_test(system.WhatIsSaidOfASpareIsTrue SIDE_BY_SIDE python3 trials_test.py
             an_idle_spare_that_cannot_save_is_not_shown_as_up
             an_upgrade_never_ends_a_drain_that_was_made_by_hand
             an_upgrade_knows_its_own_drain_and_a_spare_that_lacks_the_build)
+script_test(system.NoHeldOrderOrSharedKeyUndoesAnother SIDE_BY_SIDE python3 trials_test.py
+            an_order_that_was_held_up_undoes_no_later_one
+            a_lasting_connection_is_refused_only_after_anothers_change
+            one_key_saves_one_body_at_gateways_that_are_cut_apart)
+script_test(system.AChangedRatingHolds SIDE_BY_SIDE python3 trials_test.py
+            a_changed_rating_holds_or_says_why_not)
 script_test(system.LocksHoldUnderLoadAndFaults SIDE_BY_SIDE python3 locks_test.py ${tidal})
 script_test(system.NoSetOfOldDisksUndoesAnOrder SIDE_BY_SIDE python3 old_disks_test.py old ${tidal})
 script_test(system.NoSetOfEmptyDisksUndoesAnOrder SIDE_BY_SIDE
@@ -114,10 +124,9 @@ script_test(system.AnArrayIsUpgradedRolledBackAndHasAHostReplacedUnderLoad REALT
             python3 ${PROJECT_SOURCE_DIR}/bench/maintenance/rehearse.py ${CMAKE_BINARY_DIR}
             --turbines 6 --hosts 4 --other-law ${CMAKE_BINARY_DIR}/own_law --busy-machine)
 # `make last-release` builds the older programs.
-script_test(system.ASiteRollsFromTheLastReleaseToThisBuildAndBack REALTIME
-            python3 ${PROJECT_SOURCE_DIR}/bench/maintenance/rehearse.py
-            ${CMAKE_BINARY_DIR}/last-release/build ${CMAKE_BINARY_DIR}
-            --turbines 6 --hosts 4 --busy-machine)
+script_test(system.ALoadedSiteOfTheLastReleaseIsStoppedMigratedAndRestarted SIDE_BY_SIDE
+            python3 ${PROJECT_SOURCE_DIR}/tests/migration/planned_stop_test.py
+            ${CMAKE_BINARY_DIR}/last-release/build ${CMAKE_BINARY_DIR})
 
 script_test(system.RealTurbinesAreDrivenThroughTheirPlcs SIDE_BY_SIDE
             python3 real_turbine_test.py ${tidal})
@@ -175,9 +184,3 @@ script_test(opcua.TheTrustListOutlastsItsDisksFaults SIDE_BY_SIDE
             node ${PROJECT_SOURCE_DIR}/opcua/test/trust.test.js)
 script_test(opcua.AnOrderIsFixedWhenItIsReceived SIDE_BY_SIDE
             node ${PROJECT_SOURCE_DIR}/opcua/test/orders.test.js)
-
-add_test(NAME library.StartsUnderTheLastRelease
-         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/last_releases_library.sh
-                 ${CMAKE_BINARY_DIR}/last-release/build ${CMAKE_BINARY_DIR})
-set_tests_properties(library.StartsUnderTheLastRelease PROPERTIES LABELS realtime
-                                                                  SKIP_RETURN_CODE 77)

@@ -18,15 +18,6 @@ bool is_conditional(const Request& request) {
   return !is_stop(request.change);
 }
 
-// Visits the revisions that last set the values which `change` names.
-void for_each_named(auto& last_set, const Change& change, auto visit) {
-  if (change.power_limit_w) visit(last_set.power_limit);
-  if (change.speed_limit_urad_s) visit(last_set.speed_limit);
-  if (change.run) visit(last_set.run);
-  if (change.tuning != Tuning{}) visit(last_set.tuning);
-  if (change.export_share_w) visit(last_set.export_share);
-}
-
 // Another gateway, cut off from the rest, may have used its key in an earlier generation, and the
 // record of that may have been lost with the disks.
 bool key_may_predate_generation(const SetpointState& state, const Request& request) {
@@ -60,8 +51,7 @@ void drop_oldest_receipt(SetpointState& state) {
 
 Omission omission_for(const SetpointState& state, const Request& request) {
   const Change& change = request.change;
-  if (state.configuration.format < 13 || !is_stop(change) || is_bare_stop(change))
-    return Omission::none;
+  if (!is_stop(change) || is_bare_stop(change)) return Omission::none;
   if (request.only_stop.value) return Omission::overdue;
   const Setpoints& present = state.in_force.setpoints;
   if (!state.seal.is_held || change.only_in_hold || !raises_a_limit(present, change))
@@ -112,6 +102,13 @@ bool is_within(const Ratings& ratings, const Change& change) {
   return 0 <= asked.power_limit_w && asked.power_limit_w <= ratings.power_w &&
          ratings.lowest_speed_urad_s <= asked.speed_limit_urad_s &&
          asked.speed_limit_urad_s <= ratings.speed_urad_s;
+}
+
+Setpoints bounded_by(const Ratings& ratings, Setpoints setpoints) {
+  setpoints.power_limit_w = std::min(setpoints.power_limit_w, ratings.power_w);
+  setpoints.speed_limit_urad_s =
+      std::clamp(setpoints.speed_limit_urad_s, ratings.lowest_speed_urad_s, ratings.speed_urad_s);
+  return setpoints;
 }
 
 bool is_valid(const Change& change, const Ratings& ratings, Laws laws) {

@@ -134,6 +134,12 @@ void require_current(const Authenticator& authenticator) {
 
 void require_unrevoked(const Call& call) {
   if (!call.may_be_revoked) return;
+  if (call.caller.may_have_expired) {
+    throw HttpError(HttpStatus::service_unavailable,
+                    "the gateways' clocks cannot tell whether this token has expired, so it gives "
+                    "only stops, locks, lower limits and revocations; set the clocks, or make a "
+                    "new token");
+  }
   throw HttpError(HttpStatus::service_unavailable,
                   "this gateway may have missed a revocation, so it takes only stops, locks, lower "
                   "limits and revocations; try another, or if none is left see `tidal account "
@@ -233,6 +239,8 @@ void Router::attempt(const HttpRequest& request, const CallDeadline& deadline,
     });
   };
   call.deadline = deadline;
+  call.is_proxied =
+      std::ranges::count(proxies_, request.from) > 0 && !call.header("X-Forwarded-For").empty();
   call.await_sender = [this, deadline, uncounted](const Call::Proceed& proceed) {
     await_sender(deadline, [uncounted, proceed](LocalTime now) { proceed(now - *uncounted); });
   };
@@ -290,7 +298,8 @@ void Router::serve_route(const Route& route, Call& call, Exchange& exchange) {
   decode(call.path);
   origins_.admit(request);
   authorize(call, exchange);
-  call.may_be_revoked = !call.caller.credential.empty() && authenticator_.may_lack_revocation();
+  call.may_be_revoked = call.caller.may_have_expired ||
+                        (!call.caller.credential.empty() && authenticator_.may_lack_revocation());
   if (!is_needed_to_stop(route)) require_unrevoked(call);
   call.query = query_of(request.target);
   if (route.method == "GET") return route.serve(call);
@@ -382,6 +391,7 @@ void Router::record(const AuditEvent& event, const HttpResponse& response) {
     return trail_.record(event, {AuditOutcome::unknown, detail});
 
   Unrecorded refusal{event, std::move(detail), response.caller.empty(), loop_.now()};
+  refusal.newest.is_turned_away = response.status == HttpStatus::service_unavailable;
   if (const auto earlier = unrecorded_.extract(event.who + event.from)) {
     refusal.earlier = earlier.mapped().earlier + 1;
   }

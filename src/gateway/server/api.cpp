@@ -16,11 +16,12 @@ constexpr char description[] =  // NOLINT(*-avoid-c-arrays): the length comes wi
     ;
 
 LedgerSetup ledger_setup(const ApiSetup& api, Format format) {
-  if (!api.transport) return {.format = format};
+  if (!api.transport) return {.format = format, .boot = api.boot};
   return {.gateway = api.index,
           .gateways = static_cast<std::uint16_t>(api.schedule.gateways.size()),
           .transport = api.transport,
-          .format = format};
+          .format = format,
+          .boot = api.boot};
 }
 
 // The console is one page, built from console/, that holds its script, style and font. Its policy
@@ -51,6 +52,8 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
       credentials_(loop, ledgers_.accounts(), setup_.token),
       passwords_(loop, setup_.hash_cost),
       witness_keeper_(gateway.witness(), loop, setup_.folder),
+      handover_(gateway.witness(), witness_keeper_, gateway.view(), loop, ledgers_.accounts(),
+                setup_.transport),
       descent_(gateway.witness(), loop, ledgers_.accounts()),
       copies_(gateway.witness(), loop, setup_.transport),
       plans_(ledgers_.accounts(), setup_.schedule.config),
@@ -60,13 +63,14 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
           {setup_.index, setup_.schedule, setup_.folder, setup_.names, &locks_, setup_.is_running}),
       calls_(loop),
       energy_(gateway.view(), loop, setup_.folder, ledgers_.accounts()),
-      backfill_(energy_, loop, setup_.transport, ledgers_.accounts(), ledgers_.audit()),
+      backfill_(energy_, loop, setup_.transport, ledgers_.accounts()),
       router_(loop, credentials_, trail_, {setup_.schedule.config.gateways, setup_.index}),
       account_routes_(router_, credentials_, passwords_,
                       setup_.schedule.config.gateways.at(setup_.index).trusted_proxies),
-      ledger_routes_(router_, ledgers_, setup_.schedule.config.gateways, setup_.index,
-                     {.has_all_energy = [this] { return backfill_.is_complete(); },
-                      .is_failing = [this] { return is_disk_failing(); }}),
+      ledger_routes_(
+          router_, ledgers_, setup_.schedule.config.gateways, setup_.index,
+          {.has_all_copies = [this] { return backfill_.is_complete() && handover_.is_complete(); },
+           .is_failing = [this] { return is_disk_failing(); }}),
       order_routes_(router_, gateway, loop, ledgers_.keys(),
                     {static_cast<std::uint8_t>(setup_.index), setup_.schedule.gateways.size(),
                      gateway.view()},
@@ -87,6 +91,7 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
       demo_routes_(router_, gateway.view(), setup_.schedule.config, setup_.demo) {
   ledgers_.accounts().detain_while(
       [this](std::uint16_t other) { return !backfill_.has_all_of(other); });
+  router_.set_proxies(setup_.schedule.config.gateways.at(setup_.index).trusted_proxies);
   add_metrics_route(router_, monitoring_, order_routes_.outcomes(), gateway.traffic(),
                     gateway.link_counts(), ledgers_, calls_);
   router_.add_fixed("/", AccessRole::none, console_response(setup_.schedule.config));
@@ -125,26 +130,17 @@ bool Api::is_disk_failing() {
 
 void Api::leave() {
   for (const Ledgers::Named& each : ledgers_.all()) each.ledger.leave();
+  handover_.leave();
 }
 
 Departure Api::departure() {
   Departure worst = Departure::done;
   for (const Ledgers::Named& each : ledgers_.all())
     worst = std::min(worst, each.ledger.departure());
+  const Departure of_witness = handover_.departure();
   if (worst != Departure::done) return worst;
-  // The witness's entries are handed to no other gateway. Only a confirmation retakes them.
-  for (TurbineId turbine = 0; turbine < gateway_.view().turbines(); ++turbine) {
-    const bool may_lack_lock = gateway_.witness().entry(turbine).values.locks.is_locked() &&
-                               !gateway_.view().newest(turbine).locks.is_locked() &&
-                               !gateway_.view().numbers().is_retired(turbine);
-    if (!may_lack_lock && !gateway_.witness().objects(turbine)) continue;
-    log_error(
-        fmt::format("keep this disk until the locks of turbine {} are confirmed, as its unit may "
-                    "have lost what this gateway has witnessed",
-                    turbine));
-    return Departure::failed;
-  }
-  return backfill_.has_only_copy() ? Departure::failed : worst;
+  if (of_witness == Departure::failed) log_error(handover_.shortfall());
+  return of_witness;
 }
 
 // From the audit trail to the orders, these are in the order that a setpoint passes them, so that
@@ -157,6 +153,7 @@ void Api::advance() {
   ledgers_.keys().advance();
   order_routes_.advance();
   witness_keeper_.advance(ledgers_.accounts().status().has_read_file(), copies_.is_any_awaited());
+  handover_.advance();
   copies_.advance();
   descent_.advance();
   lock_routes_.advance();
