@@ -93,6 +93,7 @@ TEST(TheProofTest, PassesEverySoundTurbineSlowlyAndItThenRuns) {
         EXPECT_LT(rig.top_speed_rad_s, reference_model.speed_rad_s() / 3);
 
         rig.control.set_tested(true);
+        rig.run_for(1s);
         rig.has_switch_tripped = false;
         EXPECT_FALSE(rig.run_until([&] { return rig.rotor.speed_rad_s() > 0.1; }, 20s));
         rig.flow_factor = 1;
