@@ -40,7 +40,7 @@ export const stopCauses: Record<Schema<"Stop">["cause"], string> = {
   faulty_law: "a faulty control law",
   turbine_fault: "a fault that the turbine reports",
   untested: "it had no proof test of its sensors",
-  unproven: "it restarted with no proof that it had no stop",
+  unproven: "a power cut or crash may have hidden a stop",
 };
 
 export interface State {

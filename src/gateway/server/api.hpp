@@ -13,6 +13,7 @@
 #include "gateway/locks/routes.hpp"
 #include "gateway/locks/shared_descent.hpp"
 #include "gateway/locks/witness_file.hpp"
+#include "gateway/locks/witness_handover.hpp"
 #include "gateway/maintenance/routes.hpp"
 #include "gateway/monitoring/metrics.hpp"
 #include "gateway/monitoring/routes.hpp"
@@ -38,6 +39,7 @@ struct ApiSetup {
   SiteNames names;
   WebhookTransport post;  // if empty, the webhook sends nothing
   IsRunning is_running;
+  BootId boot = 0;                     // as in LedgerSetup
   Duration longest_disk_wait = 200ms;  // in real time, before it serves anything
 };
 
@@ -47,6 +49,10 @@ class Api {
 
   void handle(const HttpRequest& request, const Respond& respond);
 
+  [[nodiscard]] std::shared_ptr<DatedConnection> open_connection(LocalTime opened) const {
+    return order_routes_.open_connection(opened);
+  }
+
   // A Modbus write that became no call.
   void record_refusal(const AuditEvent& event, const std::string& why) {
     router_.record_refusal(event, why);
@@ -54,6 +60,7 @@ class Api {
 
   std::string answer_gateway(std::string_view message) {
     if (message.starts_with(AwaitedCopies::prefix)) return copies_.answer(message);
+    if (message.starts_with(WitnessHandover::prefix)) return handover_.answer(message);
     if (message.starts_with(LostLatches::prefix)) return lost_latches_.answer(message);
     return message.starts_with(EnergyBackfill::prefix) ? backfill_.answer(message)
                                                        : ledgers_.answer(message);
@@ -86,6 +93,7 @@ class Api {
   Credentials credentials_;
   PasswordHasher passwords_;
   WitnessKeeper witness_keeper_;
+  WitnessHandover handover_;
   SharedDescent descent_;
   AwaitedCopies copies_;
   KnownPlans plans_;

@@ -56,6 +56,7 @@ struct LedgerSetup {
   Format format = newest_format;  // of this gateway's build
   // How long an entry from another gateway may wait to share a commit, if nobody waits for it.
   Duration commit_delay{};
+  BootId boot = 0;  // of this machine; if 0, its steady clock counts as new with this ledger
 };
 
 class Ledger {
@@ -100,9 +101,6 @@ class Ledger {
   EntryRef append_linked(EntryRef earlier, std::string kind, const nlohmann::json& body,
                          Duration keep, Settled settled);
 
-  // As `settled` above, but it also waits for the disk of every connected gateway.
-  void await_every_disk(EntryRef ref, Settled settled, Duration timeout);
-
   // As `settled` above, but any one disk is enough.
   void await_one_disk(EntryRef ref, Settled settled, Duration timeout);
 
@@ -133,8 +131,7 @@ class Ledger {
   // The newest that that gateway's build speaks, as of its last reply.
   [[nodiscard]] Format format_of(std::uint16_t gateway) const;
 
-  // Whether a gateway that is running has just written it, whatever the wall clocks say.
-  [[nodiscard]] bool is_new(LamportStamp stamp) const;
+  [[nodiscard]] const SteadyClocks& steady_clocks() const { return steady_clocks_; }
 
   // The gateways that this one is not keeping up with.
   [[nodiscard]] std::vector<std::uint16_t> gaps() const;
@@ -145,9 +142,6 @@ class Ledger {
   // Either of two gateways must answer alone, so a list of entries says whose it may lack. Adds
   // "may_lack_entries_of", if there are `gaps`.
   [[nodiscard]] nlohmann::json with_gaps_named(nlohmann::json list) const;
-
-  // Whether another gateway may have an entry that this one has written since then.
-  [[nodiscard]] bool has_sent_entries_since(LocalTime time) const;
 
   // How many entries were dropped unwritten since this was last asked. Later ones are in a new log.
   std::size_t take_dropped() { return std::exchange(dropped_, 0); }
@@ -185,7 +179,6 @@ class Ledger {
     EntryRef ref;
     LocalTime deadline;
     Settled settled;
-    bool awaits_every_disk = false;
     bool awaits_one_disk = false;
   };
 
@@ -218,6 +211,7 @@ class Ledger {
   std::int64_t opening_tick_ = 0;
   LocalLog own_log_{loop_.random_bits()};
   TickClock clock_{loop_};
+  SteadyClocks steady_clocks_{loop_, setup_.boot != 0 ? setup_.boot : own_log_.id()};
   std::size_t dropped_ = 0;
   VersionVector held_;
   // The ends of our earlier logs, until the entries before them are back.

@@ -68,6 +68,9 @@ class Driver {
   // Tells the device to stop the turbine by itself.
   virtual DeviceProblem enter_safe_state() = 0;
 
+  // When a device that does not answer may be tried again: see BackOff.
+  virtual WriteDeadline take_turn_from(WriteDeadline earliest) { return earliest; }
+
   // If not, a read may hang for ever, and that is the driver's fault rather than a sensor's.
   [[nodiscard]] virtual bool has_timeouts() const { return false; }
 
