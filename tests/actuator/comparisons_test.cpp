@@ -103,6 +103,17 @@ TEST(APitch, IsNotBlamedForASlowDriveOrAnotherZero) {
   }
 }
 
+TEST(APitch, IsNotBlamedForBeingFarAlongWhenItsDemandTurnsBack) {
+  PitchComparison comparison{standard_signals(reference_model)};
+  double blades_deg = 0;
+  comparison.is_astray(blades_deg, 0, false, 10ms);
+  for (Duration since{}; since < 15s; since += 10ms) {
+    const double demand_deg = since < 6s ? 90 : 0;
+    blades_deg = approach(blades_deg, demand_deg, reference_model.pitch_rate_deg_s / 100);
+    ASSERT_FALSE(comparison.is_astray(blades_deg, demand_deg, true, 10ms)) << in_s(since);
+  }
+}
+
 TEST(APitch, ThatMovesButStaysFarFromItsDemandIsNamedWithIt) {
   for (const double error_deg : {-9.0, 9.0}) {
     DeviceRig rig;

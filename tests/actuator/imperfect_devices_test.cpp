@@ -48,8 +48,7 @@ TEST(APitchWithAnotherZeroThanItsDrive, IsStillSentToFullFeatherInAStop) {
   }
 }
 
-// SPAR-3.
-TEST(APitchDriveWithADeadBand, DISABLED_StartsItsTurbine) {
+TEST(APitchDriveWithADeadBand, StartsItsTurbine) {
   expect_it_keeps_to_its_limit({.dead_band_deg = 1.2});
 }
 
@@ -101,7 +100,7 @@ TEST(AWildPitchReading, BreaksNoPowerLimit) {
   }
 }
 
-TEST(AWildPitchReading, DISABLED_BreaksNoPowerLimitThoughItsSensorIsSlowAndTheStartRecent) {
+TEST(AWildPitchReading, BreaksNoPowerLimitThoughItsSensorIsSlowAndTheStartRecent) {
   EXPECT_LT(excess_after_a_wild_pitch_w(25s, 4, 200ms), 15'000);
 }
 

@@ -69,6 +69,7 @@ PlcTraits draw_plc(Random& random) {
   plc.update[power] = one_of(random, {20ms, 20ms, 20ms, 1'000ms});
   plc.update[pitch] = one_of(random, {20ms, 20ms, 200ms});
   plc.pitch_zero_deg = one_of(random, {0.0, 0.0, random.between(-2.0, 2.0)});
+  plc.ratings.pitch_bandwidth_hz = one_of(random, {0.5, 1.0, 2.0, 10.0});
   return plc;
 }
 
@@ -206,6 +207,20 @@ TEST(AnyDeviceWithinTheContract, IsNotStoppedByOneWildValueOfItsSecondSpeed) {
       turbine.rig.second_fault = {};
     });
   });
+}
+
+TEST(ASpeed, MayComeBackFromAWildValueThatWasJustTooSmallToBeAJump) {
+  for (const bool is_second : {false, true}) {
+    for (int drop_mrad_s = 200; drop_mrad_s < 500; drop_mrad_s += 2) {
+      DeviceRig rig;
+      rig.run_for(7s);
+      Reading& fault = is_second ? rig.second_fault : rig.faults[rotor_speed];
+      fault = [&](double last) { return last - drop_mrad_s / 1e3; };
+      rig.run_for(20ms);
+      fault = {};
+      EXPECT_FALSE(rig.stops_within(1s)) << rig.reason() << " after " << drop_mrad_s;
+    }
+  }
 }
 
 }  // namespace

@@ -166,6 +166,7 @@ TEST_F(OneReading, ARealTurbineThatHasNeverBeenStartedHasNoFault) {
   EXPECT_THAT(with_power(0), is(TimeCategory::forced_outage, {{LossCause::fault, 500'000}}))
       << "it has run, and has lost its disk";
   reader = {};
+  view.sample.feedback.latch.cause = StopCause::untested;
   // The sample shows the stop for some cycles after the unit has counted the restart.
   for (const std::uint32_t restarts : {0U, 0U, 1U}) {
     now += 1h;

@@ -61,6 +61,15 @@ TEST_F(Init, TheConfigHasTheSitesMachinesAndTheExamplesComments) {
                         "{kind: gateway, number: 1}]\n"));
 }
 
+std::string map_of(const std::string& device) {
+  return "library = {path = 'a.so', settings = '" + device +
+         "'}\n"
+         "input = [{name = 'rotor_speed', update_ms = 20, filter_ms = 0, step = 0}]\n"
+         "second_speed = {update_ms = 20, filter_ms = 0, step = 0}\n"
+         "overspeed_switch = {}\n"
+         "ratings.pitch_bandwidth_hz = 10\n";
+}
+
 TEST_F(Init, ARealPlantGetsItsOwnMapsAndNoSimulator) {
   NewSite real = new_site_;
   real.turbines = 2;
@@ -73,7 +82,7 @@ TEST_F(Init, ARealPlantGetsItsOwnMapsAndNoSimulator) {
 
   fs::create_directory(site / "maps");
   for (const char* name : {"0.toml", "1.toml", "driver.so"})
-    std::ofstream{site / "maps" / name} << "library.path = 'driver.so'";
+    std::ofstream{site / "maps" / name} << map_of(name);
   EXPECT_TRUE(init_site(site, std::nullopt).missing_maps.empty());
   EXPECT_THAT(names_in(machine_folder(site, "10.1.0.8") / "maps"),
               UnorderedElementsAre("1.toml", "driver.so"));
@@ -83,14 +92,6 @@ TEST_F(Init, ARealPlantGetsItsOwnMapsAndNoSimulator) {
       read_text_file(site / "array.toml") +
       "[[stage]]\nturbines = 3\n[[stage.plant]]\naddress = '10.1.0.6'\nfirst_port = 22000\n";
   EXPECT_EQ(parse_config(grown).is_real, std::vector<bool>(3, true));
-}
-
-std::string map_of(const std::string& device) {
-  return "library = {path = 'a.so', settings = '" + device +
-         "'}\n"
-         "input = [{name = 'rotor_speed', update_ms = 20, filter_ms = 0, step = 0}]\n"
-         "second_speed = {update_ms = 20, filter_ms = 0, step = 0}\n"
-         "overspeed_switch = {}\n";
 }
 
 class ARealSite : public ::testing::Test {
@@ -112,7 +113,7 @@ class ARealSite : public ::testing::Test {
   const fs::path plant_ = machine_folder(site_, "127.3.1.9");
   const std::string good_map_ = map_of("south");
   const std::vector<std::pair<std::string, std::string>> bad_maps_and_messages_{
-      {good_map_ + "garbage", "maps/1.toml:5: not valid TOML"},
+      {good_map_ + "garbage", "maps/1.toml:6: not valid TOML"},
       {good_map_ + "fault = [{name = 'leak'}]", "the site's config must declare"},
       {good_map_ + "ratings.pitch_rate_deg_s = 5", "other ratings than the site"},
       {"library = {path = 'a.so', settings = 'south'}", "needs two speeds"},

@@ -32,7 +32,7 @@ from real_turbine_test import BRAKED_AT_SPEED, Device, pass_proof_tests
 LAW = "mine"
 PITCH = 2  # its holding register
 FEATHERED = 9000  # what that then reads
-DEVICE_STOPS = "bad_sensor", "turbine_fault"
+DEVICE_STOPS = "bad_sensor", "turbine_fault", "untested"
 record_run = promises_test.record_run
 
 

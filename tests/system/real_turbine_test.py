@@ -69,7 +69,7 @@ class Device:
         text = text.replace("[[input]]\n", "[[input]]\n" + PATIENT.format(stale_after_ms))
         text = text.replace("[[fault]]\n", "[[fault]]\nstale_after_ms = 60000\n")
         text = re.sub(r"(?m)^\[(second|over).*\n", r"\g<0>stale_after_ms = 60000\n", text)
-        return text + f"\n[ratings]\npitch_rate_deg_s = {PITCH_RATE_DEG_S}\n"
+        return text + f"pitch_rate_deg_s = {PITCH_RATE_DEG_S}\n"
 
 
 def pass_proof_tests(site: Site, devices: Sequence[Device]) -> None:

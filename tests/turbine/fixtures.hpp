@@ -75,8 +75,10 @@ inline std::string example_map() {
   return read_text_file(TIDAL_SOURCE_DIR "/examples/driver/modbus.toml");
 }
 
-// What a map for a library must say about its speeds and its switch.
+// What a map for a library must say about its pitch drive, its speeds and its switch.
 constexpr const char* protection = R"(
+[ratings]
+pitch_bandwidth_hz = 10
 [second_speed]
 update_ms = 20
 filter_ms = 0

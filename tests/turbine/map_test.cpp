@@ -29,10 +29,8 @@ TEST(TurbineMap, HasTheStandardSignalsByDefault) {
 }
 
 TEST(TurbineMap, GivesTheSameCountsInAnyUnit) {
-  const SignalSet signals = parsed(library + R"(
+  const SignalSet signals = parsed(replaced(library, "[ratings]", "[ratings]\npower_w = 1_000_000") + R"(
     unit = "RPM"
-    [ratings]
-    power_w = 1_000_000
     [[input]]
     name = " Power"
     unit = "KW "
@@ -189,13 +187,15 @@ TEST(TurbineMap, ForOneSpeedIsRefusedWithAllThatThereIsToAdd) {
   const std::string text = example_map();
   EXPECT_THAT(refusal_of(text.substr(0, text.find("[overspeed_switch]"))),
               HasSubstr("add [overspeed_switch]"));
+  EXPECT_THAT(refusal_of(text.substr(0, text.find("[ratings]"))),
+              HasSubstr("`ratings.pitch_bandwidth_hz` is missing: state the pitch drive's"));
 }
 
 TEST(TurbineMap, StatesEachFigureOfTheContractAndIsRefusedOneStepBeyondIt) {
   const auto with = [](std::string_view first, std::string_view second, int poll_ms = 10) {
     return refusal_of(fmt::format(
         "[library]\npath = 'x.so'\npoll_ms = {}\n[overspeed_switch]\n[second_speed]\n{}\n"
-        "[[input]]\nname = 'rotor_speed'\n{}",
+        "[ratings]\npitch_bandwidth_hz = 1\n[[input]]\nname = 'rotor_speed'\n{}",
         poll_ms, second, first));
   };
   const auto keys = [](int update_ms, int filter_ms, double step) {

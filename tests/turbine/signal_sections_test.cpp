@@ -39,6 +39,7 @@ TEST(ASitesSignals, MustBeThoseOfTheMap) {
   const std::string text = replaced(std::string{declared}, "input = [", "input = [{name = 'rotor_speed', update_ms = 20, filter_ms = 0, step = 0},") + R"(
       library.path = "a.so"
       second_speed = {update_ms = 20, filter_ms = 0, step = 0}
+      ratings.pitch_bandwidth_hz = 10
       overspeed_switch = {})";
   const TurbineMap map = parse_turbine_map(text, "map.toml");
   const SignalCatalog of_map = catalog_of(map.declared.signals);

@@ -50,6 +50,10 @@ PitchComparison::PitchComparison(const SignalSet& signals)
 
 bool PitchComparison::is_astray(double reading_deg, double demand_deg, bool is_following,
                                 Duration elapsed) {
+  // Blades that are ahead of the slow drive have that much further to go when the demand turns.
+  if ((reading_deg - slow_drive_deg_) * (demand_deg - reading_deg) > 0) {
+    slow_drive_deg_ = reading_deg;
+  }
   slow_drive_deg_ = is_following
                         ? approach(slow_drive_deg_, demand_deg, slow_rate_deg_s_ * in_s(elapsed))
                         : reading_deg;

@@ -237,9 +237,20 @@ Measurement SensorMonitor::measure(std::size_t index, const ChannelValue& channe
   // Waiting must not make a jump plausible: a broken wire reads zero for good.
   const Duration within = history.jump_within.value_or(std::max(between, signal.update));
   const double change = std::fabs(history.last_good.value_or(value) - value);
+  // The last good value may have been a wild one. The way back to the other speed is no jump.
+  const auto is_back_at = [&](std::size_t other) {
+    const std::optional<double> there = histories_[other].last_good;
+    return there && !speeds_.are_apart(signals_.input_at(other)->to_counts(*there) / 1e6,
+                                       measurement.counts / 1e6);
+  };
+  const std::size_t second = signals_.second_speed_index();
+  const bool is_jump = signal.max_change_per_s &&
+                       change > *signal.max_change_per_s * in_s(within) &&
+                       !(index == standard_input::rotor_speed && is_back_at(second)) &&
+                       !(index == second && is_back_at(standard_input::rotor_speed));
   if (!signal.is_in_range(value)) {
     measurement.quality = MeasurementQuality::out_of_range;
-  } else if (signal.max_change_per_s && change > *signal.max_change_per_s * in_s(within)) {
+  } else if (is_jump) {
     measurement.quality = MeasurementQuality::jumped;
     history.jump_within = within;
   } else {

@@ -144,14 +144,16 @@ bool EnergyReader::was_interrupted(const TurbineView& turbine, const ClockReadin
 }
 
 // A turbine that has never produced was stopped by nothing, so its cold start is no fault, unless
-// that ends in a safe stop or takes too long. A real turbine begins life stopped as `unproven`,
+// that ends in a safe stop or takes too long. A real turbine begins life stopped as `untested`,
 // and its start begins when a person lifts that.
 bool EnergyReader::is_first_start(const TurbineView& turbine, LocalTime now) {
   const ActuatorFeedback& feedback = turbine.sample.feedback;
   const bool is_new = first_start_ends_ != LocalTime::min() && feedback.energy_j == 0 &&
                       turbine.state != TurbineState::generating &&
                       turbine.state != TurbineState::held;
-  awaits_first_restart_ = is_new && feedback.latch.cause == StopCause::unproven &&
+  const StopCause cause = feedback.latch.cause;
+  awaits_first_restart_ = is_new &&
+                          (cause == StopCause::untested || cause == StopCause::unproven) &&
                           (awaits_first_restart_ || turbine.restarts == 0U);
   if (!first_start_ends_ || awaits_first_restart_) first_start_ends_ = now + longest_recovery;
   if (!is_new || (feedback.latch.is_set() && !awaits_first_restart_)) {

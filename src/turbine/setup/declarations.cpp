@@ -196,6 +196,11 @@ Ratings read_ratings(TomlTable section) {
     }
   });
   section.refuse_other_keys();
+  // By default the laws have the gains for a quick drive, under which a slow one swings the rotor.
+  if (!section.has("pitch_bandwidth_hz")) {
+    section.refuse("pitch_bandwidth_hz",
+                   "is missing: state the pitch drive's bandwidth here and in the site's config");
+  }
   return ratings;
 }
 

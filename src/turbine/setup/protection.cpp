@@ -60,6 +60,9 @@ void require_protection(TomlTable& root) {
     lacking.push_back(fmt::format(R"([[input]] with name = "rotor_speed", {})", speed_keys));
   }
   if (lacking.empty()) return;
+  if (!root.table("ratings").has("pitch_bandwidth_hz")) {
+    lacking.emplace_back("the pitch drive's `pitch_bandwidth_hz` under [ratings]");
+  }
   const std::string place = root.table(is_modbus ? "modbus" : "library").place();
   throw InputError{fmt::format(
       "{}: a real turbine needs two speeds and an overspeed switch, as turbine-map.md explains: "
