@@ -1,5 +1,7 @@
 # A second opinion on the rotor's speed
 
+All of this has been deleted in favour of [two speeds](two-speeds.md). Commit 2826b930 has the code.
+
 Without load, the reference rotor goes from rated to trip speed in 0.3 s. A sensor that measures every 200 ms cannot be disproved by its own
 readings in that time ([READINGS-6](bugs/readings-6.md)). [Rule upon rule](readings-and-stops.md) had tried, and stopped sound turbines too ([DEVICE-17](bugs/device-17.md)).
 

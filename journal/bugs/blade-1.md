@@ -1,6 +1,6 @@
 # BLADE-1: A flow meter that recovers from reading low leaves a sound turbine starved or stopped
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of the recent fixes to real turbines, against a mock PLC.
 
@@ -8,8 +8,8 @@
 
 **Cause:** By the code: `ReckonedSpeed::guard_calibration` in src/core/sensors/reckoned_speed.cpp moves `least_plausible_scale_` to 78% of the learnt scale. Once the true scale is below that, `highest_possible_rad_s` disbelieves the generator, so the scale cannot fall. The model then stays far above the reading, so `least_plausible_scale_` cannot fall either. Only a stop in slack water, or a restart of the service, clears it.
 
-**Fix:** That a meter is right is always plausible, so `least_plausible_scale_` now follows the learnt scale only below 1. A reading that the generator bears out is not held against the model ([reckoned-speed](../reckoned-speed.md#the-generator-overrules-the-model)). The first case gives 443 kW. What remains needs a turbine with no load: a meter that read 45% low and comes right at once looks like a speed that has lost half of its pulses, and stops it. A restart under load brings back full power in half a minute. The fix that caused this stays, because the bugs that it ended were worse: a failed sensor took the rotor past its trip speed in 409 of 7,200 trials and not 58, up to 3.3 rad/s, and sound turbines broke their power limits. This is a safe stop.
+**Fix:** The turbine's side compares two speeds, and no longer reckons one or restrains the rotor ([two-speeds](../two-speeds.md)). The flow meter has no say in whether a speed is believed.
 
-**Test:** `AFlowMeterThatComesRight.NeitherStarvesNorStopsTheTurbine`. `AFlowMeterThatComesRight.DISABLED_StopsNoUnloadedTurbineThoughItReadHalf` shows the rest.
+**Test:** `AFlowMeterThatComesRight.NeitherStarvesNorStopsTheTurbine` and `AFlowMeterThatComesRight.StopsNoUnloadedTurbineThoughItReadHalf`.
 
-**Cost:** Beside a power that is computed from the speed and a flow meter that reads low, a drifting speed is believed for longer.
+**Cost:** Every real turbine needs a second speed, an overspeed switch and a proof test.

@@ -1,6 +1,6 @@
 # BLADE-2: Blades that need more pitch than the model's cost a sound turbine up to a third of its power
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of the recent fixes to real turbines, against a mock PLC.
 
@@ -8,8 +8,8 @@
 
 **Cause:** By the code and a replay of the PLC's trace: the start teaches a flow scale of 1.36 at high pitch, so the model is too fast at working pitch, and the rotor is restrained. There the law's torque is steep, so a sound reading moves by less than 2%. After 3 s `SpeedEvidence::test_reading` in src/core/sensors/speed_evidence.cpp therefore pitches on, which sheds a third of the power and teaches a higher scale again. When the load returns, `ReckonedSpeed::highest_possible_rad_s` allows for a smoothed meter, and needs over 3 s to bear the reading out. By then the next test has begun.
 
-**Fix:** The model alone earns no restraint while a loaded generator bears the reading out. A test sheds the load, so under load it now waits 9 s and the generator's lag, and not 3 s ([reckoned-speed](../reckoned-speed.md#the-generator-overrules-the-model)). The first case gives a steady 443 kW. What remains needs a power that is measured once a second: such blades then lose up to 5% near the rated flow. Believing a generator whose long-run mean agrees ends that, but 17 to 26 of 1,500 failed sensors then overspeed, and not 12, so it is not in ([reckoned-speed](../reckoned-speed.md#the-meters-lag-and-a-first-ceiling)). The fix that caused this stays, because the bugs that it ended were worse: a failed sensor took the rotor past its trip speed in 409 of 7,200 trials and not 58, up to 3.3 rad/s, and sound turbines broke their power limits. This only loses power.
+**Fix:** The turbine's side compares two speeds, and no longer reckons one or restrains the rotor ([two-speeds](../two-speeds.md)). No model of the blades is left to differ from them.
 
-**Test:** `BladesThatNeedMorePitch.CostASoundTurbineNoPower` and `EachDevice.GivesThePowerOfItsLimitWhileItIsHealthy`. `BladesThatNeedMorePitch.DISABLED_CostNoPowerNearTheRatedFlowBesideASlowPowerMeter` shows the rest.
+**Test:** `BladesThatNeedMorePitch.CostASoundTurbineNoPower` and `BladesThatNeedMorePitch.CostNoPowerNearTheRatedFlowBesideASlowPowerMeter`.
 
-**Cost:** With a power that is computed from the speed, 114 of 800 failures overspeed, where 108 did.
+**Cost:** Every real turbine needs a second speed, an overspeed switch and a proof test.

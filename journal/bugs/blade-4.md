@@ -1,6 +1,6 @@
 # BLADE-4: Under a low power limit, a speed that reads 30% low no longer stops the turbine
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of the recent fixes to real turbines, against a mock PLC.
 
@@ -8,8 +8,8 @@
 
 **Cause:** By the code: `generator_rad_s` in src/core/sensors/reckoned_speed.cpp gives nothing under 5% of the rated torque, and the model no longer earns load. The fall is too slow for `has_dropped_`, and not deep enough for `far_below_share` in `SpeedEvidence::watch_level`. A scaled reading moves, so it passes each test.
 
-**Fix:** The steps of one fall now add up in `ReckonedSpeed::weigh_reading`, while the reading falls by over 30% of rated a second and the model does not. So a filter no longer hides a sudden fall, and the first case stops. A slower fall remains. With no load it looks like a flow meter that reads high, and only load could tell them apart, which is [RESTRAINT-1](restraint-1.md). The fix that caused this stays, because the bugs that it ended were worse: a failed sensor took the rotor past its trip speed in 409 of 7,200 trials and not 58, up to 3.3 rad/s, and sound turbines broke their power limits. Here pitch holds the rotor below that speed.
+**Fix:** The turbine's side compares two speeds, and no longer reckons one or restrains the rotor ([two-speeds](../two-speeds.md)). A comparison needs no load.
 
-**Test:** `ASpeedThatFallsThroughAFilter.StopsACurtailedTurbine`. `ASpeedThatFallsThroughAFilter.DISABLED_StopsACurtailedTurbineThoughItTakesSeconds` shows the rest.
+**Test:** `ASpeedThatFallsThroughAFilter.StopsACurtailedTurbine` and `ASpeedThatFallsThroughAFilter.StopsACurtailedTurbineThoughItTakesSeconds`.
 
-**Cost:** None was seen.
+**Cost:** Every real turbine needs a second speed, an overspeed switch and a proof test.

@@ -8,8 +8,8 @@
 
 **Cause:** By the code: `SpeedEvidence::needed_pitch_pace` in src/core/sensors/speed_evidence.cpp holds the model at 110% of rated, by a flow scale that was learnt at a lower pitch. Such blades shed less than the model's, so the true rotor is faster. The carried speed stays below the point at which `needed_load_nm` adds load, so the generator never shows that.
 
-**Fix:** The model no longer judges how much pitch is enough. The blades turn at their full rate until the reading moves, if a fine reading stands still while the carried speed leaves it, or if the load goes while a reading is in doubt ([reckoned-speed](../reckoned-speed.md#the-generator-overrules-the-model)). That left a speed in whole rpm, for which the law turned the blades back once the load had gone. Now a coarse reading in doubt is tested at once if there is no load, or if load has been added ([reckoned-speed](../reckoned-speed.md#the-meters-lag-and-a-first-ceiling)). None of 256 such curtailments overspeeds, where 11 did. Other failures, in other waters, remain under [READINGS-6](readings-6.md).
+**Fix:** The model no longer judges how much pitch is enough. The blades turn at their full rate until the reading moves, if a fine reading stands still while the carried speed leaves it, or if the load goes while a reading is in doubt ([reckoned-speed](../reckoned-speed.md#the-generator-overrules-the-model)). That left a speed in whole rpm, for which the law turned the blades back once the load had gone. Now a coarse reading in doubt is tested at once if there is no load, or if load has been added ([reckoned-speed](../reckoned-speed.md#the-meters-lag-and-a-first-ceiling)). None of 256 such curtailments overspeeds, where 11 did. Other failures, in other waters, remain under [READINGS-6](readings-6.md). [The comparison of two speeds](../two-speeds.md) has since replaced that rule.
 
-**Test:** `BladesThatNeedMorePitch.LetNoFrozenSpeedStartARunawayUnderANewLimit`, `BladesThatNeedMorePitch.LetNoSpeedThatOnlyJittersStartARunawayUnderANewLimit` and `BladesThatNeedMorePitch.LetNoFrozenSpeedInWholeRpmStartARunaway`.
+**Test:** `BladesThatNeedMorePitch.LetNoFrozenSpeedStartARunawayUnderANewLimit`, `BladesThatNeedMorePitch.LetNoSpeedThatOnlyJittersStartARunawayUnderANewLimit` and `BladesThatNeedMorePitch.LetNoCoarseFrozenSpeedStartARunaway`.
 
 **Cost:** A sound rotor in doubt gets a short pulse of pitch as its load falls. Pitch travels up to 7% further.

@@ -8,8 +8,8 @@
 
 **Cause:** The rules expected the speed to move whenever power, pitch or flow had, whatever the sensor's resolution, and even if flow and pitch made up for each other.
 
-**Fix:** The speed must move only once the others imply a change of 5% of rated plus two of its steps. The power need not move if the speed has made up for the torque. See [reckoned-speed](../reckoned-speed.md).
+**Fix:** The speed must move only once the others imply a change of 5% of rated plus two of its steps. The power need not move if the speed has made up for the torque. See [reckoned-speed](../reckoned-speed.md). [The comparison of two speeds](../two-speeds.md) has since replaced that rule.
 
-**Test:** `IsNotStoppedAndHardlyRestrainedWhileItIsHealthy` in `tests/actuator/reckoned_speed_test.cpp`.
+**Test:** `IsNotStoppedWhileItIsHealthy` in `tests/actuator/two_speeds_test.cpp`.
 
 **Cost:** A frozen speed that is still nearly right is found later.

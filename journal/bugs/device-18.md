@@ -8,8 +8,8 @@
 
 **Cause:** A cross-check took the other input's value as this one last moved. A slower input showed that same change only afterwards, which passed for a new one.
 
-**Fix:** The other input's value is taken only once it has had time to catch up.
+**Fix:** The other input's value is taken only once it has had time to catch up. [The comparison of two speeds](../two-speeds.md) has since replaced that rule.
 
-**Test:** `IsNotStoppedAndHardlyRestrainedWhileItIsHealthy` in `tests/actuator/reckoned_speed_test.cpp`.
+**Test:** `IsNotStoppedWhileItIsHealthy` in `tests/actuator/two_speeds_test.cpp`.
 
 **Cost:** none

@@ -8,8 +8,8 @@
 
 **Cause:** A sudden fall of the speed may be a broken wire, so that verdict lasts until the brake is on (`is_too_low` in src/core/sensors/speed_evidence.hpp). `had_sensor_fault` in src/lab/check/service.cpp gave every alarm 3 s from the end of its fault.
 
-**Fix:** For a speed that is stuck or jumping, those 3 s leave out the cycles in which the turbine was already stopped for a bad sensor, and its rotor still turned.
+**Fix:** For a speed that is stuck or jumping, those 3 s leave out the cycles in which the turbine was already stopped for a bad sensor, and its rotor still turned. [The comparison of two speeds](../two-speeds.md) has since replaced that rule.
 
-**Test:** `AStuckSpeed.ThatComesRightKeepsItsTurbineStoppedUntilTheRotorIsBraked`. The other tests of that suite forge records that must still fail.
+**Test:** `AStuckSpeed.StopsItsTurbineOnlyUntilItComesRight`. The other test of that suite forges records that must still fail.
 
 **Cost:** none

@@ -1,6 +1,6 @@
 # DRAWS-4: A turbine trips 5 s after its speed reading has come right
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** a campaign of fresh seeds, in seed 4012715.
 
@@ -8,10 +8,8 @@
 
 **Cause:** By reading: `weigh_reading` in src/core/sensors/reckoned_speed.cpp takes a fall for a reading that is coming right only if the reading before the last was as low. The wild sample takes that one's place. The fall then counts as a drop, which the generator may not disprove, and after `longest_drop` that is a verdict.
 
-**Fix:** A fall is no drop if it is from an overspeed that was far above the model, and ends no lower than the model. In 12,000 failures of the speed, as many overspeed and are found as before. The rule that it mends is from this round.
+**Fix:** The turbine's side compares two speeds, and no longer reckons one or restrains the rotor ([two-speeds](../two-speeds.md)). No verdict on a fall is kept, so none can come 5 s late.
 
-What remains: if the wild sample comes just after the 200 ms, and not within them, the turbine still trips. So the seed that found it still fails.
-
-**Test:** `tests/open_bugs/scenarios/speed-comes-right-before-a-glitch.toml` shows the remainder. The fixed part has `ASpeedThatReadTooHigh.IsNotBlamedForComingRightAfterOneWildValue`.
+**Test:** `ASpeedThatReadTooHigh.IsNotBlamedForAWildValueJustAfterItCameRight` plays the scenario that remained open.
 
 **Cost:** none

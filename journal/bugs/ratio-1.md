@@ -1,6 +1,6 @@
 # RATIO-1: A power meter that reads 20% high gets the speed blamed
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** a lead from an independent test of real turbines, repeated in virtual time.
 
@@ -8,10 +8,8 @@
 
 **Cause:** `SpeedEvidence::watch_level` finds the reading far below power over torque. That shows only that one of three inputs is wrong. The rule came with the fix of [READINGS-6](readings-6.md).
 
-**Fix:** The plant's log now says that the power may read high, or the torque low, and to check all three. The latch still names the speed.
+**Fix:** The speed is now proven by a second one, so the power is compared with torque times speed, and the stop says `power and torque disagree` ([two-speeds](../two-speeds.md)).
 
-The inputs do not show which is wrong. A speed that reads 17% low, beside a flow meter that errs within what R4 allows, gives the same inputs, and is the fault that runs a rotor away. To try: a new kind of reason in the frames and the stores, which names all three. A latch now holds one rule and one input.
+**Test:** `APower.IsNamedWithTheTorqueUnlessItFitsTheDeclaredEfficiency` and `APower.ThatReadsAFifthHighIsShownInTheLogWithWhatToCheck`.
 
-**Test:** `APowerThatReadsAFifthHigh.IsAmongWhatTheLogSaysToCheck`. `APowerThatReadsAFifthHigh.DISABLED_IsNamedByItsStop` shows the rest.
-
-**Cost:** none
+**Cost:** A power that reads over a fifth low now stops its turbine too, unless `efficiency` says that it is true.

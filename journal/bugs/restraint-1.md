@@ -1,6 +1,6 @@
 # RESTRAINT-1: A restraint of a sound rotor exceeds its power limit
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** the trials of [the reckoned speed](../reckoned-speed.md), and an independent test of real turbines.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The fix of [READINGS-6](readings-6.md). Only a loaded generator can bear out a doubted speed, so `SpeedEvidence::restrain` adds load whatever the limit.
 
-**Fix:** The model alone now earns only pitch. Load is added only for what the rotor must have gained since the reading last changed ([reckoned-speed](../reckoned-speed.md)). In 1,400 sound runs on fresh seeds, the energy above the limit fell from 23,000 kJ in 134 runs to 6 kJ in one. What remains needs a speed sensor so slow that a wrong flow meter can claim an overspeed between two of its updates. Without that load, such a turbine trips on real overspeeds.
+**Fix:** The turbine's side compares two speeds, and no longer reckons one or restrains the rotor ([two-speeds](../two-speeds.md)). It never adds to the torque that the actuator demands.
 
-**Test:** `AFlowMeterThatIsWrong.AddsNoLoadToASoundRotor`, `AFlowMeterThatIsWrong.AddsNoLoadEvenBetweenTheUpdatesOfASlowSpeedSensor` and `EachDevice.IsHardlyRestrainedEvenWhileItsSoundReadingLags`. `AFlowMeterThatIsWrong.DISABLED_AddsNoLoadToASlowSpeedSensorInAnySea` shows the rest, which can also end in a needless stop. Since the fix of [BLADE-5](blade-5.md) only some seas show it.
+**Test:** `AFlowMeterThatIsWrong.AddsNoLoadToASoundRotor` and `AFlowMeterThatIsWrong.AddsNoLoadToASlowSpeedSensorInAnySea`.
 
-**Cost:** Under a limit below 5% of rated, a sound rotor whose flow meter reads high is held below its rated speed.
+**Cost:** Every real turbine needs a second speed, an overspeed switch and a proof test.

@@ -8,7 +8,7 @@
 
 **Cause:** This round's fix of [READINGS-6](readings-6.md) caused it: 3bddfc9d goes on. src/core/sensors/sensor_monitor.cpp now allows a smaller fall than rise. So the spike becomes the last good value, and every true reading after it is a jump.
 
-**Fix:** A fall is measured from the lower of the last two good values.
+**Fix:** A fall is measured from the lower of the last two good values. [The comparison of two speeds](../two-speeds.md) has since replaced that rule.
 
 **Test:** `OrdinaryReadings.IncludeOneHighValueOfASlowSpeedSensor`.
 

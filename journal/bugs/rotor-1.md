@@ -8,8 +8,8 @@
 
 **Cause:** By the code: `weigh_generator` in src/core/sensors/speed_evidence.cpp takes power over torque for a least speed. While the torque falls, a lagging power makes that far too high. `restrain` then steps to peak torque, which raises the power again. When the restraint ends, the torque steps down, and the same happens anew.
 
-**Fix:** The power is compared with a torque times speed that fades no faster than with a time constant of 3 s.
+**Fix:** The power is compared with a torque times speed that fades no faster than with a time constant of 3 s. [The comparison of two speeds](../two-speeds.md) has since replaced that rule.
 
-**Test:** `ASmoothedPower.NeitherStopsNorRestrainsAHealthyTurbine`.
+**Test:** `ASmoothedPower.StopsNoHealthyTurbine`.
 
 **Cost:** A small fall of the reading takes some seconds to disprove, in which the rotor is restrained.

@@ -1,6 +1,6 @@
 # SPAR-1: With a slow speed sensor, a sound turbine swings to twice its limit for as long as it runs
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of real turbines, against a mock PLC.
 
@@ -8,8 +8,8 @@
 
 **Cause:** By the code, and not traced: `next_torque_nm` in src/core/control/pitch_and_brake_law.cpp goes from no torque to rated within 0.1 rad/s, and adds `guarding_nm` whatever the ceiling. Neither it nor `pitch_change_deg` allows for the age of the speed, so with that delay the loop swings steadily, and each swing passes the guarded speed.
 
-**Fix:** In part. If the map says that the speed is measured every 100 ms or less often, the turbine's side gives the law the carried speed between readings ([imperfect-devices](../imperfect-devices.md)). What remains is a speed that is slow and in whole rpm. Its steps are as wide as the band in which the law goes from no torque to rated, so it still swings, and the mean under a limit of 300 kW is up to 331 kW, where it was up to 335. No fix of this round caused it.
+**Fix:** A map must state its speed's update, filter and step. One whose loop takes over 130 ms, or whose step is over 1% of rated, is refused ([two-speeds](../two-speeds.md)). The estimate between readings is gone.
 
-**Test:** `ASlowSpeedSensor.SwingsNoTurbineAboveItsLimit`. `ASlowSpeedSensor.DISABLED_InWholeRpmSwingsNoTurbineAboveItsLimit` shows the rest.
+**Test:** `TurbineMap.StatesEachFigureOfTheContractAndIsRefusedOneStepBeyondIt`, `TheLoopsContract.HoldsAPowerLimitInEveryCorner` and `ASlowSpeedSensor.SwingsNoTurbineAboveItsLimit`.
 
-**Cost:** Between the readings of such a sensor, the status and the records show an estimate. With a speed in whole rpm every 200 ms, the peak falls from 696 to 486 kW, but the mean rises from 321 to 331.
+**Cost:** A device whose loop takes over 130 ms is refused, though some such ran well enough.

@@ -8,8 +8,8 @@
 
 **Cause:** `DeviceControl::advance` in src/core/actuator/device_control.cpp applies a restraint's `least_pitch_deg` to `pitch_deg` only. `Instruments::advance` gives a blade that pitch only if the law wrote none, and `LibraryLaw::step` always writes each blade. So no restraint or test by pitch reaches the blades.
 
-**Fix:** `Instruments::restrained` turns each blade that has a demand of its own as far as it turns the collective pitch, so their differences stay. The first case now reaches 1.33 rad/s. That it goes on generating is [BLADE-4](blade-4.md). The restraint is from this round, and had never reached those blades.
+**Fix:** `Instruments::restrained` turns each blade that has a demand of its own as far as it turns the collective pitch, so their differences stay. The first case now reaches 1.33 rad/s. That it goes on generating is [BLADE-4](blade-4.md). The restraint is from this round, and had never reached those blades. [The comparison of two speeds](../two-speeds.md) has since replaced that rule.
 
-**Test:** `ARestraint.TurnsBladesThatHaveDemandsOfTheirOwn`.
+**Test:** `BladesWithDemandsOfTheirOwn.AreLeftToTheDeviceOnceTheSpeedsDisagree`.
 
 **Cost:** none

@@ -1,6 +1,6 @@
 # STALL-1: Blades that stall get a sound speed blamed under a low speed limit
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** the trials of [the reckoned speed](../reckoned-speed.md#the-meters-lag-and-a-first-ceiling), in virtual time only.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The model has no stall, and puts that rotor above rated speed. `is_plausible` in src/core/sensors/reckoned_speed.cpp then disbelieves the generator, and `SpeedEvidence::watch_level` finds the reading far below the model. Those rules came with the fixes of [READINGS-6](readings-6.md) and [KEEL-2](keel-2.md).
 
-**Fix:** None is in. To excuse a reading that agrees with a generator under 10% of load or more ended all three stops. But a power that is computed from the speed always agrees, so a sensor with half of its pulses was no longer stopped, and `APowerThatIsComputedFromTheSpeed.LetsNoRestartRunAwayWithHalfOfThePulses` failed. This is a safe stop, and that bug was worse.
+**Fix:** The turbine's side compares two speeds, and no longer reckons one or restrains the rotor ([two-speeds](../two-speeds.md)).
 
-**Test:** `BladesThatStall.DISABLED_GetNoSpeedBlamedUnderTheLowestSpeedLimit`.
+**Test:** `BladesThatStall.GetNoSpeedBlamedUnderTheLowestSpeedLimit`.
 
-**Cost:** none
+**Cost:** Every real turbine needs a second speed, an overspeed switch and a proof test.

@@ -60,7 +60,7 @@ TEST(TheLoopsContract, HoldsAPowerLimitInEveryCorner) {
   }
 }
 
-TEST(TheLoopsContract, StopsATurbineOneStepBeyondAnyCornerBeforeItGenerates) {
+TEST(TheLoopsContract, StopsATurbineOneStepBeyondAnyCorner) {
   for (LoopShares beyond : corners) {
     beyond.update += 10ms;
     DeviceRig rig{plc_with(beyond)};

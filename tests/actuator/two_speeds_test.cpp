@@ -538,6 +538,20 @@ TEST(ASpeedThatReadTooHigh, IsNotBlamedForComingRightAfterOneWildValue) {
   }
 }
 
+TEST(BladesWithDemandsOfTheirOwn, AreLeftToTheDeviceOnceTheSpeedsDisagree) {
+  SignalSet signals = standard_signals(reference_model);
+  signals.outputs.push_back({{"pitch_demand_1", "deg", 1e3, 0, 90}});
+  DeviceControl control{signals};
+  Demand demand{.pitch_deg = 7, .brake = false};
+  demand.further.set(0, 9'000);
+  const auto is_written_with = [&](double second_rad_s) {
+    control.observe({{{{2.6}, {0.8}, {7.0}, {0.0}, {0.0}, {second_rad_s}, {1.0}}}});
+    return control.advance(10ms, demand).has_value();
+  };
+  for (int cycle = 0; cycle < 50; ++cycle) ASSERT_TRUE(is_written_with(0.8));
+  for (int cycle = 1; cycle < 50; ++cycle) EXPECT_EQ(is_written_with(0.9), cycle < 10) << cycle;
+}
+
 // A reading that is right does no harm. It must be found as soon as the rotor leaves it.
 TEST(AFrozenSpeed, IsNeverWrongForLongAndIsFoundOnceTheRotorLeavesIt) {
   for (const double step : {0.001, coarsest_step}) {
