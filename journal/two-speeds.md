@@ -72,6 +72,7 @@ at any load, which would stop a parked turbine that draws over 2% of rated for i
 | the two tests of `APowerThatReadsAFifthHigh` | two of `APower`, over gains from 50% to 150% |
 | `TurbineNodeTest.TripsOnOverspeedThoughItsSpeedSensorIsStuckAndCommandsKeepComing` | `TurbineNodeTest.StopsARunawayThoughCommandsKeepComingAndSoonerIfASpeedIsStuck`: the same trip with sound sensors, and a stop below rated speed with a stuck one |
 | the checker excused stops for a stuck speed until the brake was on, with three tests of `AStuckSpeed` and a planted bug | it excuses none 3 s after the fault, with two tests |
+| `Monitor.FindsAPitchThatIgnoresItsDemandUntilItMoves` excused blades that crept at 1°/s | they must move at their rate |
 | `check` passed reads of 50 ms, and refused demands 180 ms apart | it passes 36 ms and refuses 37 |
 | a disabled test that a demand passes a hung read of a driver that is slow to open | `FilesDriver.ThatHangsInAReadIsNamedByTheStopRatherThanASensor`. **The demand still waits** ([DEVICE-12](bugs/device-12.md)) |
 | the planted bug of RETEST-11, in a deleted line | `one-wild-speed-is-a-disagreement`, under the same test |

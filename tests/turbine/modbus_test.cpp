@@ -363,7 +363,7 @@ TEST(ModbusDriver, AsksAUnitThatItsGatewayCannotReachOnlyOnceInEachCall) {
   plc.ask("requests");
   driver->read();
   driver->enter_safe_state();
-  EXPECT_EQ(plc.ask("requests"), "ff0300000009 ff1000670001020000");
+  EXPECT_EQ(plc.ask("requests"), "ff030000000b ff1000670001020000");
 }
 
 }  // namespace

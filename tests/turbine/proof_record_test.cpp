@@ -42,7 +42,7 @@ TEST_F(AProofRecord, HoldsOnlyForItsOwnTurbineDeviceAndRegisters) {
 // The hash is pinned, because another would make every turbine in service untested.
 TEST_F(AProofRecord, OutlastsCommentsRatingsLimitsAndReleases) {
   ASSERT_TRUE(of(example_map()).record_pass());
-  EXPECT_EQ(read_text_file(data / "tested-4"), "passed HASH\n");
+  EXPECT_EQ(read_text_file(data / "tested-4"), "passed bcbd533fc2ea5106\n");
   EXPECT_TRUE(of("# new\n" + replaced(example_map(), "max = 120", "max = 90\nstale_after_ms = 9000") +
                  "power_w = 450000\n")
                   .is_passed());

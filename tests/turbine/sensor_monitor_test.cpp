@@ -181,7 +181,7 @@ TEST_F(Monitor, FindsAPitchThatIgnoresItsDemandUntilItMoves) {
   demands[pitch_demand] = 90'000;
   EXPECT_EQ(run(5s), "pitch is stuck at 9 deg");
   EXPECT_EQ(ran, 1s);
-  EXPECT_EQ(run(2s, [&](double time_s) { set(pitch, 9 + time_s); }), "");
+  EXPECT_EQ(run(2s, [&](double time_s) { set(pitch, 9 + 10 * time_s); }), "");
 }
 
 TEST_F(Monitor, FindsAStuckTorque) {

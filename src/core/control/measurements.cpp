@@ -63,7 +63,7 @@ std::string describe(const StopReason& reason, const SignalCatalog& catalog) {
     case SensorRule::disagrees: return pair_of(reason.channel) + " disagree";
     case SensorRule::slow: return "the device or its driver is too slow to control the rotor";
     case SensorRule::untested:
-      return "its speeds and overspeed switch need a proof test, by `tidal-turbine test`";
+      return "it needs a proof test by `tidal-turbine test`, and then a restart";
   }
   return {};
 }
