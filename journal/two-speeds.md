@@ -25,12 +25,15 @@ All trials are in virtual time, on `DeviceRig` under the shipped law. Devices we
 The table's last row is why [the proof test](proof-test.md) lands with the deletion.
 
 The sweep in `tests/actuator/sensor_sweep_test.cpp` draws from the whole contract below, and from pitch drives of 0.5 to 10 Hz.
-With `TIDAL_SWEEP_SEED=78 TIDAL_SWEEP_TIMES=10` it finds no overspeed in 6,000 failures of each speed, and no stop in 2,000 sound runs or in 1,000 with wild values.
+With `TIDAL_SWEEP_SEED=79 TIDAL_SWEEP_TIMES=10` it finds no overspeed in 6,000 failures of each speed, and no stop in 2,000 sound runs or in 1,000 with wild values.
 
 Its first run of that size, on seed 77, stopped 7 of those 1,000, for two reasons that the run in CI was too small to show:
 
 - A wild value that was just too small to be a jump became the last good one, and the way back was a jump that lasted. A speed that is back at the other's last good value is now no jump.
 - The pitch was compared with a drive of half the rated speed. Real blades get further than that, so they seemed astray once the demand had turned back. The slow drive now keeps up with blades that are ahead of it.
+
+Seed 78 then stopped 1 of the 2,000 sound runs, by an older rule. Under the lowest speed limit, a speed in steps of 1% made the torque swing by 12% of rated twice a second. A meter that measured once a second
+always caught the same power, which counted as stuck. The evidence against a power must now be unbroken. The swing itself remains.
 
 ## Where the two signals live
 

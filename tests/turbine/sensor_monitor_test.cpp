@@ -207,6 +207,14 @@ TEST_F(Monitor, FindsAStuckPower) {
   EXPECT_EQ(run(5s), "power is stuck at 500000 W");
 }
 
+TEST_F(Monitor, PassesAPowerThatAlwaysCatchesASwingingLoadAtItsPeak) {
+  const auto swing = [&](double) {
+    demands[torque_demand] = ran % 500ms < 100ms ? 8'300 : 7'300;
+    set(torque, demands[torque_demand]);
+  };
+  EXPECT_EQ(run(20s, swing), "");
+}
+
 TEST_F(Monitor, FindsAStuckCounterByTimeAlone) {
   signals.inputs[oil].stuck_after = 4s;
   monitor = SensorMonitor{signals};

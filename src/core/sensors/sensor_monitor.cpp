@@ -425,6 +425,11 @@ bool SensorMonitor::is_stuck(std::size_t input, const InputMeasurements& all,
   if (is_recalled) history.unmoved.fill(stuck_after);
   const bool is_bad = should_move(input, all, demands) || belies_parking(input, all) ||
       (history.unmoved.is_raised() && !may_be_parked_value(input, all));
+  // A slow meter may catch a swinging load at the same point each time. So the evidence against a
+  // power must be unbroken, and the comparison with the torque finds the rest.
+  if (input == standard_input::power && !is_bad && !history.unmoved.is_raised()) {
+    history.unmoved = {};
+  }
   return history.unmoved.add(is_bad, elapsed, stuck_after);
 }
 
