@@ -60,7 +60,7 @@ TEST(TheLoopsContract, HoldsAPowerLimitInEveryCorner) {
   }
 }
 
-TEST(TheLoopsContract, StopsATurbineOneStepBeyondAnyCornerBeforeItGenerates) {
+TEST(TheLoopsContract, StopsATurbineOneStepBeyondAnyCorner) {
   for (LoopShares beyond : corners) {
     beyond.update += 10ms;
     DeviceRig rig{plc_with(beyond)};
@@ -100,6 +100,17 @@ TEST(APitch, IsNotBlamedForASlowDriveOrAnotherZero) {
         start_stop_and_start_again(rig);
       }
     }
+  }
+}
+
+TEST(APitch, IsNotBlamedForBeingFarAlongWhenItsDemandTurnsBack) {
+  PitchComparison comparison{standard_signals(reference_model)};
+  double blades_deg = 0;
+  comparison.is_astray(blades_deg, 0, false, 10ms);
+  for (Duration since{}; since < 15s; since += 10ms) {
+    const double demand_deg = since < 6s ? 90 : 0;
+    blades_deg = approach(blades_deg, demand_deg, reference_model.pitch_rate_deg_s / 100);
+    ASSERT_FALSE(comparison.is_astray(blades_deg, demand_deg, true, 10ms)) << in_s(since);
   }
 }
 

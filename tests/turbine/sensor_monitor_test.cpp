@@ -181,7 +181,7 @@ TEST_F(Monitor, FindsAPitchThatIgnoresItsDemandUntilItMoves) {
   demands[pitch_demand] = 90'000;
   EXPECT_EQ(run(5s), "pitch is stuck at 9 deg");
   EXPECT_EQ(ran, 1s);
-  EXPECT_EQ(run(2s, [&](double time_s) { set(pitch, 9 + time_s); }), "");
+  EXPECT_EQ(run(2s, [&](double time_s) { set(pitch, 9 + 10 * time_s); }), "");
 }
 
 TEST_F(Monitor, FindsAStuckTorque) {
@@ -205,6 +205,14 @@ TEST_F(Monitor, FindsAStuckPower) {
   demands[torque_demand] = 4'000;
   set(torque, 4'000);
   EXPECT_EQ(run(5s), "power is stuck at 500000 W");
+}
+
+TEST_F(Monitor, PassesAPowerThatAlwaysCatchesASwingingLoadAtItsPeak) {
+  const auto swing = [&](double) {
+    demands[torque_demand] = ran % 500ms < 100ms ? 8'300 : 7'300;
+    set(torque, demands[torque_demand]);
+  };
+  EXPECT_EQ(run(20s, swing), "");
 }
 
 TEST_F(Monitor, FindsAStuckCounterByTimeAlone) {
