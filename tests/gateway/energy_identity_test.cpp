@@ -213,7 +213,8 @@ class RandomSite {
     EXPECT_EQ(shown.time_ms, observed.time_ms);
     EXPECT_EQ(shown.energy_j - shown.gap_energy_j, observed.energy_j);
     EXPECT_GE(shown.energy_j, proven_j(knowledge));
-    EXPECT_LE(shown.energy_j, made_j(faults_.wrong_clocks ? -1 : first, last));
+    // A meter that rises between runs may have counted that before the first reading.
+    EXPECT_LE(shown.energy_j, made_j(-1, last));
     if (faults_.wrong_clocks) return;
     if (!faults_.old_meters) {
       EXPECT_EQ(shown.energy_j, made_j(first, last));
@@ -247,7 +248,8 @@ INSTANTIATE_TEST_SUITE_P(WrongClocksAndOldMeters, EnergyAgainstTheTruth,
 
 // DOCK-6, LOGBOOK-4 and LISTED-16.
 TEST_P(EnergyAgainstTheTruth, EveryFigureIsRightOrMarkedAsUnknown) {
-  for (std::uint64_t seed = 0; seed < 12 && !HasFailure(); ++seed) {
+  // The last four have counted a rise of the meter twice, when dates and cycles ordered the runs.
+  for (const std::uint64_t seed : {0, 1, 2, 3, 4, 5, 6, 7, 19, 50, 107, 246}) {
     SCOPED_TRACE(seed);
     RandomSite{seed, {std::get<0>(GetParam()), std::get<1>(GetParam())}}.run();
   }

@@ -291,10 +291,17 @@ TEST(Meter, ThatComesBackFromANewerDiskCountsNothingTwice) {
             10'000'000);
 }
 
+TEST(Meter, KeepsARiseBetweenRunsThoughAnOldDiskLaterCountsThroughIt) {
+  EXPECT_EQ(totals_of({reading_at(0s, 1'000'000), in_run(2, 9'000'000, reading_at(1h, 9'000'000)),
+                       in_run(3, 0, reading_at(2h, 0)), in_run(4, 0, reading_at(3h, 20'000'000))})
+                .energy_j,
+            28'000'000);
+}
+
 TEST(Meter, CountsFromTheStartOfAFirstRunThatWasSeenBeforeItWasChecked) {
-  const EnergyTotals totals = totals_of({in_run(0, 7, reading_at(0s, 7)),
-                                         in_run(0, 7, reading_at(30s, 1'007)),
-                                         in_run(1, 7, reading_at(1h, 9'000'007))});
+  const EnergyTotals totals =
+      totals_of({in_run(0, 7, reading_at(0s, 7)), in_run(0, 7, reading_at(30s, 1'007)),
+                 in_run(1, 7, reading_at(1h, 9'000'007))});
   EXPECT_EQ(totals.energy_j, 9'000'000);
   EXPECT_EQ(totals.observed_ms(), 30'000);
 }
@@ -971,8 +978,7 @@ TEST_F(EnergyOnDisk, ALossThatTwoClocksPutIntoDifferentPeriodsCountsOnce) {
     for (Duration time = -10min; time <= 20min; time += 30s) {
       const bool is_stopped = time == 10min;
       EnergyReading reading = reading_at(1h + time, meter_j += is_stopped ? 0 : 14'400'000);
-      reading.point.lost_w.at(static_cast<std::size_t>(LossCause::stop)) =
-          is_stopped ? 480'000 : 0;
+      reading.point.lost_w.at(static_cast<std::size_t>(LossCause::stop)) = is_stopped ? 480'000 : 0;
       reading.at += ahead;
       log->record({{0, {reading}}}, reading.at);
     }

@@ -34,7 +34,7 @@ class Site : public testing::Test {
     int incarnations = 0;
     bool is_paused = false;
     bool names_its_format = true;  // to other gateways
-    int hung_workers = 0;  // that the test holds up, so that time must pass without them
+    int hung_workers = 0;          // that the test holds up, so that time must pass without them
   };
 
   explicit Site(std::uint16_t gateways = 2);

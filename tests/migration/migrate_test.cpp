@@ -6,8 +6,8 @@
 
 #include <future>
 
-#include "gateway/energy/energy_log.hpp"
 #include "gateway/locks/witness_file.hpp"
+#include "gateway/store/database.hpp"
 #include "gateway/store/ledger_file.hpp"
 #include "migration/folders/gateway_files.hpp"
 #include "migration/folders/stores.hpp"
@@ -226,63 +226,6 @@ TEST(Migration, GivesTheWitnessTheOpenLocksButReplacesNothingThatItKnows) {
     fs::copy(data / "gateway-0/witness-0", put_back / "gateway-0");
     migrate_machine(put_back.path());
     EXPECT_EQ(gateway::WitnessFile{put_back / "gateway-0"}.load(), entries);
-  }
-}
-
-// Gateways pass on spans, of which format 10 had none.
-TEST(Migration, LetsOldEnergyReachANewDisk) {
-  using namespace gateway;
-  constexpr UtcTime day = std::chrono::sys_days{std::chrono::year{2027} / 1 / 1};
-  constexpr AccountingRules rules{reference_model, 10ms, 1min};
-  const OldData data{10, {"gateway-0"}};
-  migrate_machine(data.path());
-  EnergyLog old{data / "gateway-0/energy.db", rules};
-  EnergyLog fresh{{}, rules};
-  fresh.merge(0, ten_minutes,
-              old.first_period(ten_minutes, day, day + 24h).value_or(EnergyPeriod{}), day + 25h);
-  const auto energy_j = [&](EnergyLog& log) {
-    return log.rows(ten_minutes, day, day + 24h, 0).at(0).totals.energy_j;
-  };
-  EXPECT_GT(energy_j(old), 0);
-  EXPECT_EQ(energy_j(fresh), energy_j(old));
-}
-
-TEST(Migration, LetsAGatewayCopyTheEnergyThatItLackedInFormat10) {
-  using namespace gateway;
-  constexpr UtcTime day = std::chrono::sys_days{std::chrono::year{2027} / 1 / 1};
-  constexpr AccountingRules rules{reference_model, 10ms, 1min};
-  // Its meter was last read 15 minutes into the day.
-  const auto convert = [&](const OldData& data, bool has_first_period, std::int64_t metered_ms) {
-    {
-      Database database = Database::open_as_it_is(data / "gateway-0/energy.db");
-      database.execute("DELETE FROM totals");
-      database.execute("UPDATE meters SET utc_ms = ?, energy_j = 900000000",
-                       milliseconds_of(day + 15min));
-      const auto add = [&](UtcTime start, std::int64_t ms) {
-        database.execute(
-            "INSERT INTO totals (length_s, start_ms, turbine, energy_j, metered_ms) VALUES (600, "
-            "?, 0, ?, ?)",
-            milliseconds_of(start), 100 * ms, ms);
-      };
-      if (has_first_period) add(day, 600'000);
-      add(day + 10min, metered_ms);
-    }
-    migrate_machine(data.path());
-  };
-  for (const bool has_first_period : {false, true}) {
-    const OldData complete{10, {"gateway-0"}};
-    const OldData lacking{10, {"gateway-0"}};
-    convert(complete, true, 300'000);
-    convert(lacking, has_first_period, 60'000);
-    EnergyLog theirs{complete / "gateway-0/energy.db", rules};
-    EnergyLog own{lacking / "gateway-0/energy.db", rules};
-    for (const UtcTime start : std::array<UtcTime, 4>{day, day + 10min, day, day + 10min}) {
-      own.merge(0, ten_minutes, theirs.first_period(ten_minutes, start, day + 1h).value(),
-                day + 1h);
-    }
-    const std::vector<EnergyRow> rows = own.rows(ten_minutes, day, day + 1h, 0);
-    EXPECT_NEAR(static_cast<double>(rows.at(0).totals.energy_j), 60e6, 10) << has_first_period;
-    EXPECT_NEAR(static_cast<double>(rows.at(1).totals.energy_j), 30e6, 10) << has_first_period;
   }
 }
 

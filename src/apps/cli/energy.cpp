@@ -75,7 +75,7 @@ std::string report_gaps(const nlohmann::json& report) {
                         report_cell(report.at("gap_energy_kwh"), 1, 1));
   }
   if (report.at("unmetered_s") > 0) {
-    text += fmt::format("The energy of {} of turbine time is unknown, and left out.\n",
+    text += fmt::format("For {} of turbine time, some energy may be unknown and left out.\n",
                         gap_text(report.at("unmetered_s")));
   }
   return text;

@@ -123,9 +123,6 @@ struct AccountingRules {
 // Gateways' wall clocks are taken to be closer than this.
 inline constexpr UtcTime::duration tolerated_skew = 1min;
 
-// Cycles leap by an hour when the site restarts, however long it was down.
-inline constexpr UtcTime::duration restart_leap = 1h;
-
 UtcTime::duration time_of(std::int64_t cycles, Duration cycle_length);
 
 // Whether the turbine can have made so much in that time. If not, its meter has jumped.

@@ -23,6 +23,7 @@ Json batches_of(const EnergyRecords& records) {
   for (const auto& each : records.retirements) part().retirements.insert(each);
   for (const DatedRow& each : records.dated_rows) part().dated_rows.push_back(each);
   for (const EnergySpan& each : records.spans) part().spans.push_back(each);
+  for (const Succession& each : records.successions) part().successions.push_back(each);
   Json batches = Json::array();
   for (const EnergyRecords& each : parts) batches.push_back({{"records", to_message(each)}});
   return batches;
@@ -91,7 +92,8 @@ void post_periods(const ArrayView& array, EnergyRecorder& recorder, const Call& 
   Fields fields{call.request.body};
   EnergyRecords records = take_records(fields);
   fields.expect_no_more();
-  std::erase_if(records.spans, [&](const EnergySpan& it) { return it.turbine >= array.turbines(); });
+  std::erase_if(records.spans,
+                [&](const EnergySpan& it) { return it.turbine >= array.turbines(); });
   std::erase_if(records.dated_rows,
                 [&](const DatedRow& it) { return it.row.turbine >= array.turbines(); });
   const auto merge = [records](EnergyLog& log) { log.merge(records); };

@@ -28,6 +28,7 @@ EnergyTables& EnergyLog::open() {
   EnergyTables tables{file_};
   convert_old_readings(tables);
   makers_.clear();
+  put_last_.clear();
   gaps_.clear();
   synced_turbines_ = 0;
   for (const auto& [turbine] : tables.database().query<TurbineId>("SELECT turbine FROM runs")) {
@@ -47,6 +48,7 @@ void EnergyLog::sync() const {
 void EnergyLog::change(const std::function<void()>& work) try {
   open().change(work);
 } catch (const DiskError& error) {
+  put_last_.clear();
   if (error.is_damage()) tables_.reset();  // the next opening renames it
   throw;
 }
@@ -57,9 +59,7 @@ void EnergyLog::record(const ReadingsByTurbine& readings, UtcTime now) {
     for (const auto& [turbine, added] : readings) {
       SpanMaker& maker = makers_.try_emplace(turbine, turbine, rules_).first->second;
       for (EnergySpan& span : maker.take(added)) {
-        if (!span.run.is_unchecked()) {
-          span.run.rank = tables_->last_rank(turbine, span.run.id, span.from.at);
-        }
+        if (!span.run.is_unchecked()) span.run.rank = rank_of_own(span);
         add(span, /*is_own=*/true);
       }
     }
@@ -81,30 +81,45 @@ void EnergyLog::sync_first_readings() {
   synced_turbines_ = gaps_.size();
 }
 
+std::int64_t EnergyLog::rank_of_own(const EnergySpan& span) {
+  MeterRun& last = put_last_[span.turbine];
+  if (last.id != span.run.id) {
+    last = {.id = span.run.id, .rank = tables_->put_last(span.turbine, span.run.id, span.from.at)};
+    forget_gaps(span.turbine);
+  }
+  return last.rank;
+}
+
+void EnergyLog::forget_gaps(TurbineId turbine) { gaps_[turbine].reset(); }
+
 void EnergyLog::add(const EnergySpan& span, bool is_own) {
   EnergyTables& tables = *tables_;
   bool has_new_covers = tables.note_run(span.turbine, span.run);
+  if (has_new_covers && !is_own) put_last_.erase(span.turbine);
   const SpanChanges changes = overlay(
       tables.spans_around(span.turbine, span.run.id, span.from.cycle, span.to.cycle), span, is_own);
   for (const EnergySpan& each : changes.removed) tables.remove(each);
   for (const EnergySpan& each : changes.added) tables.add(each);
   for (const EnergySpan& each : changes.newly_covered) {
-    // No gap follows the run that is being read.
+    // No gap depends on how far the run that is being read has got.
     has_new_covers |= !tables.cover(each) || !is_own;
   }
   if (!has_new_covers && gaps_.contains(span.turbine)) return;
-  gaps_[span.turbine].reset();
+  forget_gaps(span.turbine);
   with_new_covers_.insert(span.turbine);
 }
 
 void EnergyLog::add(const EnergyRecords& records) {
   for (const auto& [turbine, at] : records.retirements) tables_->note_retired(turbine, at);
+  for (const Succession& each : records.successions) {
+    if (tables_->add(each) && gaps_.contains(each.turbine)) forget_gaps(each.turbine);
+  }
   for (const DatedRow& row : records.dated_rows) merge_dated_row(*tables_, row);
   for (const EnergySpan& span : records.spans) {
     if (span.run.id != MeterRun::dated_id) {
       add(span, /*is_own=*/false);
     } else if (merge_last_dated_reading(*tables_, span)) {
-      gaps_[span.turbine].reset();
+      forget_gaps(span.turbine);
     }
   }
 }
@@ -115,7 +130,7 @@ void EnergyLog::correct_dates() {
     for (int count = 0; count < most_corrections; ++count) {
       const std::vector<MisdatedCover> found = find_misdated(tables.covers(turbine));
       if (found.empty()) break;
-      gaps_[turbine].reset();
+      forget_gaps(turbine);
       for (const auto& [cover, by] : found) {
         for (const EnergySpan& span :
              tables.spans_around(turbine, cover.run.id, cover.from.cycle, cover.to.cycle)) {
@@ -142,7 +157,8 @@ void EnergyLog::prune(UtcTime now) {
 
 const std::vector<EnergyGap>& EnergyLog::gaps_of(TurbineId turbine) {
   std::optional<std::vector<EnergyGap>>& gaps = gaps_.at(turbine);
-  if (!gaps) gaps = gaps_between(tables_->covers(turbine), rules_.ratings);
+  if (!gaps)
+    gaps = gaps_between(tables_->covers(turbine), tables_->successions(turbine), rules_.ratings);
   return *gaps;
 }
 

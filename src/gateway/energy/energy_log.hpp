@@ -2,8 +2,8 @@
 //
 // A span holds the readings at its ends. So whatever a crash or a power cut takes from the file
 // becomes a gap, whose energy the next reading brings back, and none is counted twice. Only a
-// turbine's first reading is synced here, as nothing would bring that back. A meter can go back too,
-// so the recorder also syncs whatever a report is to show.
+// turbine's first reading is synced here, as nothing would bring that back. A meter can go back
+// too, so the recorder also syncs whatever a report is to show.
 //
 // Every call may wait for the disk, and throws if that fails. The next call tries again.
 #pragma once
@@ -57,7 +57,8 @@ class EnergyLog {
   // Adds what the log lacks of these.
   void merge(const EnergyRecords& records);
   // The same for the changes after `mark_of(gateway)`, which then moves on. `reopening` is what
-  // `reopenings` was before that mark was read. If it has risen, nothing is merged and this is false.
+  // `reopenings` was before that mark was read. If it has risen, nothing is merged and this is
+  // false.
   bool merge(std::uint16_t gateway, const EnergyChanges& changes, int reopening);
 
   // How far that gateway's log has been merged.
@@ -67,9 +68,11 @@ class EnergyLog {
   EnergyTables& open();
   void change(const std::function<void()>& work);
   void sync_first_readings();
+  std::int64_t rank_of_own(const EnergySpan& span);
   void add(const EnergyRecords& records);
   void add(const EnergySpan& span, bool is_own);
   void correct_dates();
+  void forget_gaps(TurbineId turbine);
   void prune(UtcTime now);
   const std::vector<EnergyGap>& gaps_of(TurbineId turbine);
 
@@ -80,8 +83,9 @@ class EnergyLog {
   std::map<TurbineId, SpanMaker> makers_;
   // For every turbine that has covers. None until they are asked for, and after the covers change.
   std::map<TurbineId, std::optional<std::vector<EnergyGap>>> gaps_;
-  std::set<TurbineId> with_new_covers_;  // whose dates have yet to be checked
-  UtcTime pruned_on_;                    // the day
+  std::map<TurbineId, MeterRun> put_last_;  // the run that is read, until others become known
+  std::set<TurbineId> with_new_covers_;     // whose dates have yet to be checked
+  UtcTime pruned_on_;                       // the day
   std::size_t synced_turbines_ = 0;
   std::atomic<int> reopenings_ = 0;
 };

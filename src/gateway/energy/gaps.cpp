@@ -1,12 +1,17 @@
 #include "gateway/energy/gaps.hpp"
 
 #include <algorithm>
+#include <set>
 
 namespace tidal::gateway {
 namespace {
 
 // The array's clock is taken to drift from UTC by less than one part in this many.
 constexpr int drift_parts = 2'000;
+
+// Cycles leap by an hour when the site restarts, however long it was down.
+constexpr UtcTime::duration restart_leap = 1h;
+constexpr UtcTime::duration least_leap = 55min;
 
 // All that was seen of one run.
 struct RunExtent {
@@ -43,27 +48,44 @@ EnergyGap gap_within_run(const Cover& earlier, const Cover& later, const Ratings
   return {earlier.to.at, later.from.at, energy_j, is_exact && dates_agree(earlier, later)};
 }
 
-// The highest that the meter may have been seen to show before that run. Only a wrong clock ranks a
-// run too late, and then its cycles still give it away. The last run is surely the last.
-std::uint64_t highest_before(std::span<const RunExtent> runs, std::size_t index) {
+bool is_proven_later(std::int64_t run, std::int64_t than, std::span<const Succession> successions) {
+  std::set<std::int64_t> reached;
+  for (std::vector<std::int64_t> open{than}; !open.empty() && !reached.contains(run);) {
+    const std::int64_t earlier = open.back();
+    open.pop_back();
+    for (const Succession& each :
+         std::ranges::equal_range(successions, earlier, {}, &Succession::earlier)) {
+      if (reached.insert(each.later).second) open.push_back(each.later);
+    }
+  }
+  return reached.contains(run);
+}
+
+// The highest that the meter can have been seen to show before that run started. A wrong clock may
+// rank a run too late, so a higher rank alone rules none out.
+std::uint64_t highest_before(std::span<const RunExtent> runs, std::size_t index,
+                             std::span<const Succession> successions) {
+  const RunExtent& run = runs[index];
   std::uint64_t highest_j = 0;
-  for (std::size_t other = 0; other + 1 < runs.size(); ++other) {
-    const bool fits_before = runs[other].whole.to.cycle < runs[index].whole.from.cycle &&
-                             runs[other].start_j() < runs[index].start_j();
-    if (other < index || fits_before) highest_j = std::max(highest_j, runs[other].highest_j);
+  for (const RunExtent& each : runs.first(index)) highest_j = std::max(highest_j, each.highest_j);
+  for (const RunExtent& each : runs.subspan(index + 1)) {
+    const bool matters = each.start_j() < run.start_j() && highest_j < run.start_j();
+    if (matters && !is_proven_later(each.whole.run.id, run.whole.run.id, successions)) {
+      highest_j = std::max(highest_j, each.highest_j);
+    }
   }
   return highest_j;
 }
 
 std::int64_t rise_before(std::span<const RunExtent> runs, std::size_t index,
-                         const Ratings& ratings) {
+                         std::span<const Succession> successions, const Ratings& ratings) {
   const Cover& earlier = runs[index - 1].whole;
   const Cover& later = runs[index].whole;
   if (runs[index].start_j() <= runs[index - 1].highest_j) return 0;
   // If the site has restarted, up to an hour of these cycles never passed.
   const UtcTime::duration by_cycles = time_by_cycles(earlier, later);
-  const UtcTime::duration leap = 12 * by_cycles >= 11 * restart_leap ? restart_leap : 0ms;
-  return growth_j(highest_before(runs, index), runs[index].start_j(),
+  const UtcTime::duration leap = by_cycles >= least_leap ? restart_leap : 0ms;
+  return growth_j(highest_before(runs, index, successions), runs[index].start_j(),
                   std::max(later.from.at - earlier.to.at, by_cycles - leap), ratings);
 }
 
@@ -81,14 +103,15 @@ const Cover* unchecked_start_of(const RunExtent& run, const Cover* earlier,
 
 // What was made before a turbine was first seen has no date, and is left out.
 void add_gaps_before(std::span<const RunExtent> runs, std::size_t index,
-                     std::span<const Cover> unchecked, const Ratings& ratings,
-                     std::vector<EnergyGap>& gaps) {
+                     std::span<const Cover> unchecked, std::span<const Succession> successions,
+                     const Ratings& ratings, std::vector<EnergyGap>& gaps) {
   const RunExtent& run = runs[index];
   const Cover* earlier = index > 0 ? &runs[index - 1].whole : nullptr;
   const Cover* start = unchecked_start_of(run, earlier, unchecked);
   if (earlier != nullptr) {
-    const UtcTime until = start != nullptr ? std::max(start->from.at, earlier->to.at) : run.whole.from.at;
-    gaps.push_back({earlier->to.at, until, rise_before(runs, index, ratings)});
+    const UtcTime until =
+        start != nullptr ? std::max(start->from.at, earlier->to.at) : run.whole.from.at;
+    gaps.push_back({earlier->to.at, until, rise_before(runs, index, successions, ratings)});
   }
   if (const Cover* last_seen = start != nullptr ? start : earlier) {
     const UtcTime::duration time = longest_time(earlier != nullptr ? *earlier : *start, run.whole);
@@ -114,7 +137,9 @@ bool dates_agree(const Cover& earlier, const Cover& later) {
          tolerated_skew + abs(time_by_cycles(earlier, later)) / drift_parts;
 }
 
-std::vector<EnergyGap> gaps_between(std::span<const Cover> covers, const Ratings& ratings) {
+std::vector<EnergyGap> gaps_between(std::span<const Cover> covers,
+                                    std::span<const Succession> successions,
+                                    const Ratings& ratings) {
   std::vector<EnergyGap> gaps;
   std::vector<RunExtent> runs;
   std::vector<Cover> unchecked;
@@ -133,7 +158,7 @@ std::vector<EnergyGap> gaps_between(std::span<const Cover> covers, const Ratings
     run.highest_j = std::max({run.highest_j, cover.from.meter_j, cover.to.meter_j});
   }
   for (std::size_t index = 0; index < runs.size(); ++index) {
-    add_gaps_before(runs, index, unchecked, ratings, gaps);
+    add_gaps_before(runs, index, unchecked, successions, ratings, gaps);
   }
   std::erase_if(gaps, [](const EnergyGap& gap) { return gap.totals() == EnergyTotals{}; });
   return gaps;

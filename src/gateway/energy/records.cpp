@@ -70,11 +70,17 @@ EnergyRecords checked(EnergyRecords records) {
 }
 
 Json json_of(const EnergyRecords& records) {
-  Json json{{"spans", Json::array()}, {"dated", Json::array()}, {"retired", Json::array()}};
+  Json json{{"spans", Json::array()},
+            {"dated", Json::array()},
+            {"retired", Json::array()},
+            {"runs", Json::array()}};
   for (const EnergySpan& span : records.spans) json["spans"].push_back(columns_of(span));
   for (const DatedRow& dated : records.dated_rows) json["dated"].push_back(columns_of(dated));
   for (const auto& [turbine, at] : records.retirements) {
     json["retired"].push_back({turbine, milliseconds_of(at)});
+  }
+  for (const auto& [turbine, earlier, later] : records.successions) {
+    json["runs"].push_back({turbine, earlier, later});
   }
   return json;
 }
@@ -94,6 +100,10 @@ EnergyRecords records_of(const Json& json) {
   }
   for (const Json& each : json.at("dated")) {
     records.dated_rows.push_back(dated_row_of(each.get<DatedColumns>()));
+  }
+  for (const auto& [turbine, earlier, later] :
+       json.at("runs").get<std::vector<std::tuple<TurbineId, int64_t, int64_t>>>()) {
+    records.successions.push_back({turbine, earlier, later});
   }
   return checked(std::move(records));
 }

@@ -5,8 +5,8 @@
 
 #include <string>
 
+#include "gateway/energy/gaps.hpp"
 #include "gateway/energy/periods.hpp"
-#include "gateway/energy/spans.hpp"
 
 namespace tidal::gateway {
 
@@ -28,6 +28,7 @@ struct EnergyRecords {
   std::vector<EnergySpan> spans;
   std::vector<DatedRow> dated_rows;
   std::map<TurbineId, UtcTime> retirements;
+  std::vector<Succession> successions;
 };
 
 struct EnergyChanges {

@@ -62,6 +62,8 @@ constexpr std::array<std::string_view, 3> migrations{R"(
   UPDATE retirements SET change = turbine + 1 + (SELECT count(*) FROM dated);
   CREATE TABLE runs (turbine INT, run INT, start_j INT, cycle_ns INT, rank INT,
                      PRIMARY KEY (turbine, run)) WITHOUT ROWID;
+  CREATE TABLE successions (change INTEGER PRIMARY KEY, turbine INT, earlier INT, later INT,
+                            UNIQUE (turbine, earlier, later));
   CREATE TABLE spans (change INTEGER PRIMARY KEY, block INT, turbine INT, run INT,
                       from_ms INT, from_cycle INT, from_j INT, to_ms INT, to_cycle INT, to_j INT,
                       watched_since INT, whole_cycles INT,
@@ -131,7 +133,8 @@ void for_each_array(Database& database, const auto& visit, std::string_view sql,
     database.for_each_row<Integer<column>...>(
         [&](const auto& row) { visit(std::array<int64_t, width>{std::get<column>(row)...}); }, sql,
         values...);
-  }(std::make_index_sequence<width>{});
+  }
+  (std::make_index_sequence<width>{});
 }
 
 std::string insert_statement(std::string_view table, std::size_t width) {
@@ -202,8 +205,8 @@ EnergyTables::EnergyTables(const std::filesystem::path& file)
       last_change_(one_integer(
           database_,
           "SELECT max(last) FROM (SELECT max(change) AS last FROM spans UNION SELECT max(change) "
-          "FROM dated UNION SELECT max(change) FROM retirements UNION SELECT max(after_change) "
-          "FROM openings)")) {}
+          "FROM dated UNION SELECT max(change) FROM retirements UNION SELECT max(change) "
+          "FROM successions UNION SELECT max(after_change) FROM openings)")) {}
 
 void EnergyTables::change(const std::function<void()>& work) {
   unwritten_totals_.clear();
@@ -232,7 +235,8 @@ EnergyChanges EnergyTables::changes_after(ChangeMark mark, std::size_t most) {
   const int64_t full_at = one_integer(
       database_,
       "SELECT change FROM spans WHERE change > ?1 UNION ALL SELECT change FROM dated WHERE change "
-      "> ?1 UNION ALL SELECT change FROM retirements WHERE change > ?1 ORDER BY 1 LIMIT 1 OFFSET ?2",
+      "> ?1 UNION ALL SELECT change FROM retirements WHERE change > ?1 UNION ALL SELECT change "
+      "FROM successions WHERE change > ?1 ORDER BY 1 LIMIT 1 OFFSET ?2",
       after, most - 1);
   EnergyChanges changes{
       .reached = {one_integer(database_, "SELECT opening FROM openings ORDER BY number DESC"),
@@ -243,8 +247,14 @@ EnergyChanges EnergyTables::changes_after(ChangeMark mark, std::size_t most) {
   append_spans(database_, changes.records.spans, spans_where(in_range), after, last);
   changes.records.dated_rows = select_dated(database_, dated_where(in_range), after, last);
   for (const auto& [turbine, utc_ms] : database_.query<TurbineId, int64_t>(
-           fmt::format("SELECT turbine, utc_ms FROM retirements WHERE {}", in_range), after, last)) {
+           fmt::format("SELECT turbine, utc_ms FROM retirements WHERE {}", in_range), after,
+           last)) {
     changes.records.retirements[turbine] = UtcTime{1ms * utc_ms};
+  }
+  for (const auto& [turbine, earlier, later] : database_.query<TurbineId, int64_t, int64_t>(
+           fmt::format("SELECT turbine, earlier, later FROM successions WHERE {}", in_range), after,
+           last)) {
+    changes.records.successions.push_back({turbine, earlier, later});
   }
   return changes;
 }
@@ -275,8 +285,9 @@ void EnergyTables::insert(const EnergySpan& span) {
 }
 
 void EnergyTables::erase(const EnergySpan& span) {
-  database_.execute("DELETE FROM spans WHERE block = ? AND turbine = ? AND run = ? AND to_cycle = ?",
-                    block_of(span), span.turbine, span.run.id, span.to.cycle.value);
+  database_.execute(
+      "DELETE FROM spans WHERE block = ? AND turbine = ? AND run = ? AND to_cycle = ?",
+      block_of(span), span.turbine, span.run.id, span.to.cycle.value);
 }
 
 void EnergyTables::add(const EnergySpan& span) {
@@ -340,7 +351,31 @@ bool EnergyTables::note_run(TurbineId turbine, const MeterRun& run) {
               .empty();
 }
 
-int64_t EnergyTables::last_rank(TurbineId turbine, int64_t run, UtcTime date) {
+bool EnergyTables::add(const Succession& succession) {
+  return !database_
+              .query<int64_t>(
+                  "INSERT OR IGNORE INTO successions VALUES (?, ?, ?, ?) RETURNING change",
+                  next_change(), succession.turbine, succession.earlier, succession.later)
+              .empty();
+}
+
+std::vector<Succession> EnergyTables::successions(TurbineId turbine) {
+  std::vector<Succession> successions;
+  for (const auto& [earlier, later] : database_.query<int64_t, int64_t>(
+           "SELECT earlier, later FROM successions WHERE turbine = ? ORDER BY earlier", turbine)) {
+    successions.push_back({turbine, earlier, later});
+  }
+  return successions;
+}
+
+// A run that has a successor already leads to one that has none.
+int64_t EnergyTables::put_last(TurbineId turbine, int64_t run, UtcTime date) {
+  for (const auto& [earlier] : database_.query<int64_t>(
+           "SELECT run FROM runs WHERE turbine = ?1 AND run > 0 AND run != ?2 AND run NOT IN "
+           "(SELECT earlier FROM successions WHERE turbine = ?1)",
+           turbine, run)) {
+    add(Succession{turbine, earlier, run});
+  }
   return one_integer(
       database_,
       "SELECT max(coalesce((SELECT rank FROM runs WHERE turbine = ?1 AND run = ?2), ?3), 1 + "

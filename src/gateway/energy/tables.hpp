@@ -1,6 +1,7 @@
 // The tables of energy.db. Every call may wait for the disk, and throws if that fails.
 //
 //   spans, runs   what gateways observed (spans.hpp)
+//   successions   which runs are proven to follow which (gaps.hpp)
 //   dated         what was recorded before format 14 (dated_rows.hpp)
 //   totals        the sums of both by period, which is what a report reads
 //   covers        which cycles the spans have, from which the gaps follow (gaps.hpp)
@@ -35,8 +36,10 @@ class EnergyTables {
 
   // Notes the run, or raises its rank to this one's. True if that changed anything.
   bool note_run(TurbineId turbine, const MeterRun& run);
-  // The rank that puts the run after all of the turbine's others.
-  std::int64_t last_rank(TurbineId turbine, std::int64_t run, UtcTime date);
+  // Notes that the run follows all of the turbine's others, and returns the rank that says so.
+  std::int64_t put_last(TurbineId turbine, std::int64_t run, UtcTime date);
+  bool add(const Succession& succession);                  // false if it is known
+  std::vector<Succession> successions(TurbineId turbine);  // in order of their earlier runs
 
   std::vector<Cover> covers(TurbineId turbine);  // in order of rank, run and cycle
   // Adds cycles that no cover has. True if they only extend the last cover of their run.

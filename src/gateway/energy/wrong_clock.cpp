@@ -27,8 +27,8 @@ std::vector<OneClock> clocks_of(std::span<const Cover> covers) {
   return clocks;
 }
 
-// None unless `before` and `after` agree far better with each other than with it. A restart of the
-// site shifts the cycles too, by about an hour, and two of them can cancel out.
+// None unless `before` and `after` agree far better with each other than with it. Cycles may leap
+// or go back between runs, so only dates of the same run can correct it.
 std::optional<UtcTime::duration> correction_of(const OneClock& clock, const Cover& before,
                                                const Cover& after) {
   const UtcTime::duration to_before = -clock_gain(before, clock.front());
@@ -37,7 +37,7 @@ std::optional<UtcTime::duration> correction_of(const OneClock& clock, const Cove
   if (error <= tolerated_skew || 4 * abs(clock_gain(before, after)) >= error) return std::nullopt;
   if (clock.back().run.id == after.run.id) return to_after;
   if (clock.front().run.id == before.run.id) return to_before;
-  return 2 * error > 3 * restart_leap ? std::optional{to_after} : std::nullopt;
+  return std::nullopt;
 }
 
 std::vector<MisdatedCover> misdated_between(const Cover& before, std::span<const OneClock> between,
@@ -62,10 +62,9 @@ std::vector<MisdatedCover> find_misdated(std::span<const Cover> covers) {
     for (std::size_t last = first + 2; last < clocks.size(); ++last) {
       kept_between += time_kept(clocks[last - 1]);
       if (kept_between > std::clamp(kept_before, always_doubted, never_doubted)) break;
-      std::vector<MisdatedCover> found =
-          misdated_between(clocks[first].back(),
-                           std::span{clocks}.subspan(first + 1, last - first - 1),
-                           clocks[last].front());
+      std::vector<MisdatedCover> found = misdated_between(
+          clocks[first].back(), std::span{clocks}.subspan(first + 1, last - first - 1),
+          clocks[last].front());
       if (!found.empty()) return found;
     }
   }
