@@ -102,7 +102,7 @@ bool read_backup(RereadableFile& file, std::string_view doing, const LineSink& t
     throw InputError(file.name() + " is damaged, cut short or no backup; nothing was restored");
   }
   const bool is_old = format == migration::old_backup_version;
-  if (!is_old && !Formats{}.reads_file(*format)) {
+  if (!is_old && !Formats{}.reads_marked_file(*format)) {
     throw InputError(
         fmt::format("{} is in format {}, which this build cannot read; nothing was "
                     "restored: use the tidal that wrote it",
@@ -197,12 +197,6 @@ void require_own_backup(const BackupFlags& flags, const Json& line) {
                   flags.file, theirs, own));
 }
 
-// The tidal of format 12 cannot open a sealed secret, and restores the site after a rollback.
-bool may_be_rolled_back(gateway::Client& client) {
-  const std::vector<gateway::FormatFacts> formats = fetch_fleet(client).formats;
-  return !formats.empty() && formats.front().format < 13;
-}
-
 // Both return false if a turbine was left out.
 bool back_up(const BackupFlags& flags) {
   gateway::Client client = flags.gateway.connect();
@@ -210,7 +204,6 @@ bool back_up(const BackupFlags& flags) {
   BackupCounts counts;
   const auto sources = ledger_sources(client, flags.gateway.access(), counts);
   const std::optional<gateway::Access> of_energy = energy_source(sources, counts);
-  const bool seals_secrets = !may_be_rolled_back(client);
   wait_out_older_reports(client);
   Json laws;
   Json values = values_in_force(client, laws);
@@ -253,7 +246,7 @@ bool back_up(const BackupFlags& flags) {
       for (const gateway::Access& source : sources) {
         gateway::Client one{source};
         copy_ledger(one, ledger, copied, [&](gateway::LogSegment segment) {
-          if (seals_secrets) seal_secrets(segment, source.token);
+          seal_secrets(segment, source.token);
           put({{"ledger", ledger}, {"stretch", segment}});
           counts.entries += segment.rows.size();
         });
@@ -307,23 +300,27 @@ class LedgerRestore {
     gateway::VersionVector read;
     copy_ledger(client_, "accounts", read,
                 std::bind_front(&gateway::LatestEntries::add, &at_gateways));
-    for (const std::string& subject : history_.doubts_about(at_gateways, wall_clock())) {
-      counts_.note_unfinished(fmt::format(
-          "The {} is not the backup's, and is dated before it; set the right one, and repeat this.",
-          subject));
+    if (history_.doubts_webhook(at_gateways, wall_clock())) {
+      counts_.note_unfinished(
+          "The webhook is not the backup's, and is dated before it; set the right one, and repeat "
+          "this.");
     }
     of_other_backups_ = history_.export_orders_of_other_backups(at_gateways);
     const auto [cycle, cycle_length] = cycle_and_length();
-    const gateway::RestoredAlarms alarms{history_.alarms(), at_gateways.alarms, cycle, wall_clock(),
-                                         cycle_length};
     gateway::LogSegment repeats = history_.repeats_of(at_gateways, wall_clock());
+    for (const auto& name : history_.void_doubtful_passwords(at_gateways, wall_clock(), repeats)) {
+      counts_.note_unfinished(fmt::format(
+          "The password of {0} was not the backup's, and may have been older, so it no longer "
+          "works; set one with `tidal account reset {0}`, and repeat this.",
+          name));
+    }
     history_.add_orphaned_tokens(at_gateways, repeats);
     history_.add_record_of_restore(at_gateways, repeats);
     send_ahead(repeats);
-    send_ahead(alarms.clears());
+    send_ahead(gateway::ends_of_restored_alarms(history_.alarms(), at_gateways.alarms,
+                                                {{}, wall_clock(), cycle, cycle_length}));
     for (gateway::LogSegment& segment : accounts_) {
       history_.drop_past(segment);
-      alarms.adapt(segment);
       keep_later_export_limit(segment);
       send("accounts", segment);
     }

@@ -59,9 +59,10 @@ constexpr std::string_view name_of(AccessRole role) {
 struct Caller {
   std::string name;  // empty if anonymous
   AccessRole role = AccessRole::none;
-  std::string credential;  // the id of the session or token; empty for the site token
-  std::string token_name;  // if the credential is an account's token
-  std::string account_id;  // only if another account may have had the same name
+  std::string credential;         // the id of the session or token; empty for the site token
+  std::string token_name;         // if the credential is an account's token
+  std::string account_id;         // only if another account may have had the same name
+  bool may_have_expired = false;  // the gateways' clocks cannot tell, so it may only restrain
 };
 
 using EventFrame = std::shared_ptr<const std::string>;
@@ -101,6 +102,11 @@ using Headers = std::vector<std::pair<std::string, std::string>>;
 // Ignores case. Empty if there is no such header.
 std::string_view header_in(const Headers& headers, std::string_view name);
 
+class DatedConnection;
+
+// How a server tells the gateway of a connection. `opened` may be too early, but never too late.
+using OpenConnection = std::function<std::shared_ptr<DatedConnection>(LocalTime opened)>;
+
 struct HttpRequest {
   std::string method;
   std::string target;
@@ -112,6 +118,7 @@ struct HttpRequest {
   SenderCheck has_sender_left;          // empty likewise
   std::string too_large;                // if the server has refused it for its size, what it said
   std::optional<LocalTime> arrived_by;  // an upper bound; by default, when it is handled
+  std::shared_ptr<DatedConnection> connection;  // null if it came through no socket
 };
 
 struct HttpResponse {
@@ -123,6 +130,8 @@ struct HttpResponse {
   std::string caller;                    // set by the router; empty if anonymous
   // Set by the router for an audited change: whether its entry would by now outlast a power cut.
   std::function<bool()> is_on_record;
+  // Its request was dated by its connection, so the client's next one is best sent on another.
+  bool ends_connection = false;
 };
 
 // Called exactly once, at once or later.

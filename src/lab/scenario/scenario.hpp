@@ -275,14 +275,6 @@ Scenario parse_scenario(std::string_view text, const std::string& file_name);
 // The name of the law that the turbines start with.
 std::string_view first_law(const Scenario& scenario);
 
-// What every node runs at first, and what `install` replaces that with.
-inline Formats older_build_of(const Scenario& scenario) {
-  return scenario.array.previous_format ? previous_build : Formats{};
-}
-inline Formats newer_build_of(const Scenario& scenario) {
-  return scenario.array.previous_format ? Formats{} : next_build;
-}
-
 // TOML that parses back to the same scenario.
 std::string to_toml(const Scenario& scenario);
 
@@ -339,6 +331,10 @@ Instances all_instances(const Scenario& scenario, const Schedule& first);
 
 // The array's size with all its growth, and without any retirement.
 ArraySize full_size(const Scenario& scenario);
+
+// Call before the run. Throws InputError if [expect] names something that a report has no figure
+// for.
+void require_known_figures(const Scenario& scenario, const nlohmann::json& any_report);
 
 // Compares report.json with the scenario's [expect] table. Returns a sentence for each figure that
 // is over its limit, absent, or null (as CPU time is in a simulation).

@@ -38,7 +38,7 @@ std::vector<MappedPoint> points_of(const ModbusDevice& device, const SignalSet& 
   }
   for (std::size_t index = 0; index < signals.channels(); ++index) {
     points.push_back({signals.channel_name(index), device.channels[index],
-                      index == standard_input::flow || index >= standard_input::count});
+                      index == standard_input::flow || signals.is_declared(index)});
   }
   return points;
 }
@@ -70,7 +70,9 @@ TurbineMap parse_turbine_map(std::string_view text, const std::filesystem::path&
   TomlTable root = TomlTable::parse(text, file.string());
   const bool is_modbus = root.has("modbus");
   const bool is_library = root.has("library");
-  for (const char* key : {"ratings", "input", "output", "fault"}) root.has(key);
+  for (const char* key : {"ratings", "input", "output", "fault", "second_speed", "overspeed_switch"}) {
+    root.has(key);
+  }
   root.refuse_other_keys();
   if (is_modbus && is_library) root.refuse("library", "cannot be used with [modbus]: keep one");
   if (!is_modbus && !is_library) root.refuse("modbus", "is missing: add [modbus] or [library]");
@@ -83,12 +85,8 @@ TurbineMap parse_turbine_map(std::string_view text, const std::filesystem::path&
   if (is_modbus) {
     map.device = read_modbus_device(section, map.declared, rounded);
   } else {
-    const auto gives_safe = [](std::optional<TomlTable>& output) {
-      return output && output->has("safe");
-    };
     map.device = DriverLibrary{absolute(file).parent_path() / section.text("path"),
-                               section.text("settings", ""),
-                               std::ranges::any_of(map.declared.output_sections, gives_safe)};
+                               section.text("settings", "")};
   }
 
   section.refuse_other_keys();
@@ -137,6 +135,12 @@ TurbineMap read_fitting_map(const std::filesystem::path& folder, TurbineId turbi
   const std::filesystem::path file = map_file_in(folder, turbine);
   TurbineMap map = parse_turbine_map(read_text_file(file), file);
   require_fit(map, ratings, signals);
+  try {
+    if (const auto* library = std::get_if<DriverLibrary>(&map.device))
+      refuse_outdated_driver(*library);
+  } catch (const InputError& error) {
+    map.device_section.refuse("path", error.what());
+  }
   return map;
 }
 
