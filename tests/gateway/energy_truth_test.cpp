@@ -16,6 +16,7 @@ constexpr UtcTime first_date = std::chrono::sys_days{std::chrono::year{2027} / 3
 constexpr AccountingRules rules{reference_model, 10ms, 30s};
 constexpr UtcTime::duration step_time = 20s;
 constexpr int steps = 500;
+constexpr std::int64_t first_meter_j = 1;
 
 // What the turbine showed at the end of one step, and what it did in that step.
 struct Moment {
@@ -43,7 +44,7 @@ struct Faults {
 std::vector<Moment> life_of_a_turbine(Random& random, Faults faults) {
   std::vector<Moment> life;
   std::vector<std::uint64_t> saved_j{0};
-  EnergyReading now{{first_date, Cycle{1'000}, 1}, {}, false, RunId{1}, 1};
+  EnergyReading now{{first_date, Cycle{1'000}, first_meter_j}, {}, false, RunId{1}, first_meter_j};
   for (int step = 0, silent_for = 0; step < steps; ++step) {
     now.at += step_time;
     now.cycle = now.cycle + step_time / 10ms;
@@ -214,7 +215,7 @@ class RandomSite {
     EXPECT_EQ(shown.energy_j - shown.gap_energy_j, observed.energy_j);
     EXPECT_GE(shown.energy_j, proven_j(knowledge));
     // A meter that rises between runs may have counted that before the first reading.
-    EXPECT_LE(shown.energy_j, made_j(-1, last));
+    EXPECT_LE(shown.energy_j, first_meter_j + made_j(-1, last));
     if (faults_.wrong_clocks) return;
     if (!faults_.old_meters) {
       EXPECT_EQ(shown.energy_j, made_j(first, last));
