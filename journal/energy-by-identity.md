@@ -8,7 +8,7 @@ turbine had come back on an old disk. Each bug had added a condition: `heeding`,
 [LOGBOOK-4](bugs/logbook-4.md) called 50 kWh fully metered where 180 were made: an old disk's meter restarted at 70 and reached 250, after a last
 reading of 200. [DOCK-5](bugs/dock-5.md) left 0.01 kWh of a period's 2.2.
 
-We wrote a random test first against a model of the truth, and ran its checks of the totals on release 2826b930 too. That release passed with right
+The new design came with a random test against a model of the truth, and we ran its checks of the totals on release 2826b930 too. That release passed with right
 clocks and meters. It failed 11 of 12 seeds with old meters, 11 of 12 with wrong clocks, and 11 of 12 with both.
 
 ## The options

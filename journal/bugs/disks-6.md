@@ -10,6 +10,6 @@
 
 **Fix:** A gateway that has seen such a peer come back empty exits with 1, until the peer has asked for every period up to then. A rollback's restarts still exit with 0. The energy log keeps that loss, and each peer's last run. So a restart forgets nothing, and also notices a peer that came back empty meanwhile.
 
-**Test:** `ALeavingGateway.FailsIfOneOfTheLastReleaseHasJustLostItsEnergyRecords`, `ALeavingGateway.RemembersThroughARestartThatTheOtherHasLostItsEnergyRecords` and `ALeavingGateway.NoticesThatTheOtherLostItsEnergyRecordsWhileThisOneWasDown`.
+**Test:** `ALeavingGateway.FailsIfTheOtherCannotKeepItsEnergyRecords`. The code for gateways that do not sweep was deleted with format 14, as none can serve beside it.
 
 **Cost:** Beside that release, the second disk can go only after up to 11 minutes.

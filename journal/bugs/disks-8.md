@@ -1,6 +1,6 @@
 # DISKS-8: Beside a gateway of 3bddfc9d, a gateway is not current while the plant is off
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of the fixes to stores and handover.
 
@@ -8,10 +8,6 @@
 
 **Cause:** The fix of [STORED-1](stored-1.md) waits for the other's energy records, and that release gives none while it hears no turbine. The fix stays, since the loss was worse.
 
-**Fix:** In part. /api/v1/gateways says `others_may_restart`, and `tidal upgrade` waits only for that. The gateway serves everything meanwhile.
+**Fix:** No gateway of format 14 serves beside an earlier one, and the code that did is deleted. A gateway answers a sweep whether or not it hears a turbine.
 
-It still shows `catching_up`, and that is the truth, so no fix is possible. `current` tells an operator that the other's disk may go. 3bddfc9d answers every question about energy with nothing while it hears no turbine, whether it has records that this gateway lacks or not. Its other messages say nothing of energy. So `current` would be a guess, and a wrong one loses records.
-
-**Test:** `tests/open_bugs/stored/never_current_beside_the_last_release_without_a_plant.py`.
-
-**Cost:** none
+**Test:** `EnergyReport.ComesBackFromABackupWhateverTheClockSays`, in which a gateway becomes current while no turbine reports.

@@ -1,6 +1,6 @@
 # DOCK-5: Gateways whose clocks are both behind give up their disks with the newer energy records
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the fixes to gateways and tools.
 
@@ -8,6 +8,6 @@
 
 **Cause:** `EnergyBackfill::ask` in src/gateway/energy/backfill.cpp ends a sweep at the asker's present. `has_only_copy` compares the others' clocks with this gateway's clock, and not with the date of its newest record.
 
-**Fix:** None yet.
+**Fix:** As for [QUAY-6](quay-6.md): no date selects what a sweep copies.
 
-**Test:** `tests/open_bugs/stored/gateways_whose_clocks_are_both_behind_give_up_the_energy.py`.
+**Test:** `GatewaysWhoseDisksAreReplacedInTurn.ReportWhatATwinSiteDoesThatKeptThem` and `EnergyOnDisk.AllOfALogIsCopiedThoughItsDiskHasGoneBack`.

@@ -1,6 +1,6 @@
 # DOCK-6: A restore counts the meter of a plant's old disk a second time
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** an independent test of the fixes to gateways and tools.
 
@@ -8,6 +8,6 @@
 
 **Cause:** By reading, `first_readings` in src/gateway/energy/energy_log.cpp does not keep `meter_at_start_j`. The gap that `split` in src/gateway/energy/spans.cpp leaves between the backup's last reading and the gateway's first so lacks it, and `metered_j` takes the old reading for a reset. `heeding` does not help, as no gateway has seen the meter go back.
 
-**Fix:** None yet.
+**Fix:** Every record names its turbine's run and the meter at that run's start, in the tables, in messages and in backups. A later run counts from its start. See [energy-by-identity](../energy-by-identity.md).
 
-**Test:** `tests/open_bugs/stored/a_restore_counts_an_old_meter_again.py`.
+**Test:** `EnergyAgainstTheTruth.EveryFigureIsRightOrMarkedAsUnknown` and `OldEnergy.InABackupIsRestoredOnceAndCountsNoOldMeterAgain`.

@@ -1,6 +1,6 @@
 # LOGBOOK-4: A meter that goes back to under half of its reading is counted again from zero
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of clients' records under faults.
 
@@ -8,10 +8,8 @@
 
 **Cause:** `metered_j` in src/gateway/energy/accounting.cpp takes any reading under half of the last for a reset to zero, and counts all of it as new. It does so even if the turbine was not running. `gap_between` in src/gateway/energy/spans.cpp then marks the gap as not metered, but keeps that energy.
 
-**Fix:** In part. From format 13 a turbine reports what its meter showed when it started. A meter that has gone back to under half counts from there, so an old disk's reading is left out, and a meter that was reset keeps its energy. Other gateways take that start from the gap's energy. For a turbine of the last release, such a meter counts only if the turbine can have made that much since it last had no control.
+**Fix:** A run counts from the meter's value at its start, whether or not the meter has since passed its last reading. Nothing is guessed from how far a meter went back. See [energy-by-identity](../energy-by-identity.md).
 
-What remains: that older rule, until the plant and its hosts are upgraded. It still counts an old disk's reading again if no gateway runs when that comes back, nor for as long as the turbine would need to make it. Format 12 has no field that tells this from a reset. In either format, the reading also counts again if the gateways have lost their disks too, and a backup is restored ([DOCK-6](dock-6.md)).
+**Test:** `EnergyAgainstTheTruth.EveryFigureIsRightOrMarkedAsUnknown`, `OneReading.AMeterThatWentBackCountsFromItsStartThoughNoGatewaySawThat` and `EnergyOnDisk.AnOldMeterCountsFromItsStartAtEveryGateway`.
 
-**Test:** `Meter.DISABLED_OfFormat12FromAnOldDiskCountsNothingThoughNoGatewaySawItComeBack` shows the remainder. The fixed part has `OneReading.AMeterThatWentBackCountsFromItsStartThoughNoGatewaySawThat`, `EnergyOnDisk.AnOldMeterCountsFromItsStartAtEveryGateway`, `OneReading.AMeterFromAnOldDiskIsNotTakenForOneThatWasReset` and `EnergyOnDisk.AnOldMeterThatOneGatewayKnewForOneCountsAtNoOther`.
-
-**Cost:** Nine bytes in each sample and report. If a meter is reset and its plant restarts again, both while no gateway runs, the energy between the two is shown as unmetered.
+**Cost:** Every gap in which a turbine restarted is shown as unmetered, because an earlier or unseen run may have made more than the meter kept.

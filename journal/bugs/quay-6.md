@@ -1,6 +1,6 @@
 # QUAY-6: A gateway whose clock is behind is `current` without the newer energy records
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of backups, upgrades and stored data.
 
@@ -8,10 +8,6 @@
 
 **Cause:** `EnergyBackfill::ask` in src/gateway/energy/backfill.cpp ends a sweep with the running period by this gateway's own time. The other gateway's later periods are never asked for, yet the sweep counts as done, so `is_complete` and `has_all_of` hold. Neither looks at the other's clock, which `LedgerPeer::utc` has.
 
-**Fix:** In part. A gateway exits with 1 if the clocks of all the others that it hears are over a minute behind its own. By the third step its disk is then kept, which mends the loss that showed it.
+**Fix:** A sweep asks for the records that changed after a mark, and no date selects them. So a gateway whose clock is behind has all of them once it is `current`, and a wrong clock no longer makes a leaving gateway exit with 1. See [energy-by-identity](../energy-by-identity.md).
 
-What remains: the gateway whose clock is behind still says `current`. And for a minute after its clock is set without a restart, it sweeps by its old time while the other sees a right clock. To try: let a sweep count as done only if it began while the clocks agreed. Of two gateways, a clock that is ahead would then keep the sound one from being `current`.
-
-**Test:** `ALeavingGateway.DISABLED_IsNotToldThatOneWhoseClockIsBehindIsCurrent` shows the remainder. The fixed part has `ALeavingGateway.KeepsItsDiskIfTheOthersClockIsBehind`.
-
-**Cost:** A gateway whose own clock is ahead also exits with 1.
+**Test:** `GatewaysWhoseDisksAreReplacedInTurn.ReportWhatATwinSiteDoesThatKeptThem`.

@@ -5,7 +5,8 @@
 namespace tidal::gateway {
 namespace {
 
-// Its turbines each make 400 kW. The same seed gives the same clocks, whether or not it keeps disks.
+// Its turbines each make 400 kW. The same seed gives the same clocks, whether or not it keeps
+// disks.
 class ProducingSite : public Site {
  public:
   ProducingSite(std::uint64_t seed, bool keeps_disks) : random_(seed), keeps_disks_(keeps_disks) {}

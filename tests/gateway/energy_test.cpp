@@ -510,6 +510,34 @@ TEST_F(EnergyOnDisk, APeriodGetsItsPartOfAnothersGapThatEndsInTheNext) {
   }
 }
 
+TEST_F(EnergyOnDisk, AllOfALogIsCopiedThoughItsDiskHasGoneBack) {
+  const auto watch = [&](const char* name, Duration from, Duration to) {
+    EnergyLog log{folder / name, rules};
+    observe(log, from, to);
+    backfill(other, log);
+  };
+  watch("live.db", 3h, 4h);
+  copy(folder / "live.db", folder / "image.db");
+  watch("live.db", 4h, 7h);
+  watch("image.db", 7h, 8h);
+  EXPECT_EQ(report(other, midnight + 8h)["time_s"]["full_performance"], 5 * 3'600);
+}
+
+TEST_F(EnergyOnDisk, ALogOfManyPagesIsCopiedWholeAndItsFoldedDaysCountOnce) {
+  observe(own, 3h, 24h);
+  backfill(other, own);
+  for (int day = 1; day <= 36; ++day) observe(own, day * 24h + 30s, (day + 1) * 24h);
+  ASSERT_FALSE(own.changes_after({}).is_last);
+  EnergyLog empty{{}, rules};
+  backfill(empty, own);
+  exchange();
+  const Json year = report(own, midnight + 37 * 24h, CalendarUnit::year);
+  EXPECT_EQ(year["energy_kwh"], 400 * (37 * 24 - 3));
+  for (EnergyLog* log : {&other, &empty}) {
+    EXPECT_EQ(report(*log, midnight + 37 * 24h, CalendarUnit::year), year);
+  }
+}
+
 TEST_F(EnergyOnDisk, WhatWasCopiedWhileCutOffIsNotCountedAgainFromTheMeter) {
   observe(own, 0h, 1h);
   observe(other, 0h, 5h);
@@ -1353,6 +1381,44 @@ TEST_F(EnergyReport, AWallClockThatIsWrongAtTheOnlyRunningGatewayMovesNoTime) {
   const Json times = report(0)["time_s"];
   for (const double each : times) observed_s += each;
   EXPECT_GE(observed_s, 2 * 144);
+}
+
+TEST_F(EnergyReport, ComesBackFromABackupWhateverTheClockSays) {
+  produce_for(5s);
+  pass(100ms);
+  const double saved_kwh = report(0)["energy_kwh"];
+  const Json batches = call(0, "GET", "ledgers/energy/periods").body["batches"];
+  set_reporting(false);
+  pass(2s);
+  for (const int gateway : {0, 1}) {
+    kill(gateway);
+    remove_all(folder(gateway));
+  }
+  machines[0].loop.step_wall_clock(-48h);
+  start(0, /*waits=*/false);
+  start(1);
+  for (int count = 0; count < 2; ++count) {
+    for (const Json& batch : batches) {
+      EXPECT_EQ(call(0, "POST", "ledgers/energy/periods", batch).status, 200);
+    }
+  }
+  leap(20s);
+  pass(1s);
+  EXPECT_GT(saved_kwh, 0);
+  EXPECT_EQ(report(1)["energy_kwh"], saved_kwh);
+}
+
+TEST_F(EnergyReport, TakesNoBatchThatNoGatewayGave) {
+  produce_for(1s);
+  const Json batch = call(0, "GET", "ledgers/energy/periods").body["batches"].at(0);
+  Json endless = Json::parse(batch["records"].get<std::string>());
+  endless["spans"][0][8] = std::int64_t{1} << 43U;
+  for (const Json& body :
+       {Json{{"records", "[]"}}, Json{{"records", endless.dump()}}, Json{{"length_s", 600}},
+        Json{{"length_s", 0}, {"periods", {"[0,[[0,[]]],[],[]]"}}}}) {
+    EXPECT_EQ(call(0, "POST", "ledgers/energy/periods", body).status, 400) << body;
+  }
+  EXPECT_EQ(call(0, "GET", "ledgers/energy/periods?after=soon").status, 400);
 }
 
 TEST_F(EnergyReport, BadQuestionsGetOneMessage) {
