@@ -16,7 +16,7 @@ import subprocess
 from pathlib import Path
 from time import monotonic as now
 
-from harness.client import PATIENCE_S
+from harness.client import PATIENCE_S, is_plain_order
 from harness.controls import Controls
 from harness.disk import Disk
 from harness.faults import nft
@@ -53,12 +53,6 @@ def replicas(turbine, *seats):
 
 def results(call):
     return call["answer"].get("results", [])
-
-
-def is_plain_order(path, body):
-    """On an older connection, it would be refused after another client's change."""
-    orders = "/setpoints", "/curtail", "/parameters", "/restart", "/export-limit"
-    return path in orders and isinstance(body, dict) and not {"id", "if_revision", "if_order"} & set(body)
 
 
 def outcome(call):

@@ -115,6 +115,13 @@ def call(*request, **options):
     return record["status"], record["text"]
 
 
+def is_plain_order(path: str, body: object) -> bool:
+    """On a connection that is not new, it would be refused after another client's change."""
+    orders = "/setpoints", "/curtail", "/parameters", "/restart", "/export-limit"
+    dates = {"id", "if_revision", "if_order"}
+    return path.endswith(orders) and isinstance(body, dict) and not dates & set(body)
+
+
 def key_header(key: str | None) -> dict[str, str]:
     return {"Idempotency-Key": key} if key else {}
 

@@ -20,6 +20,7 @@ from harness.client import (
     POWER_LIMIT,
     SET_RUN,
     IdleConnections,
+    is_plain_order,
     key_header,
 )
 from harness.launcher import wait_until
@@ -90,7 +91,8 @@ class MixedClients(ClientProcess):
     ) -> Callable[[], Json]:
         """See `write_call`. The notes go on record with the call."""
         method = method or ("GET" if body is None else "POST")
-        options = {"headers": key_header(key), "wait_s": PATIENCE_S, "idle": self.idle[gateway]}
+        idle = None if is_plain_order(path, body) else self.idle[gateway]
+        options = {"headers": key_header(key), "wait_s": PATIENCE_S, "idle": idle}
         read = self.client.write(gateway, path, body, method, token, **options)
         return lambda: self._keep(read() | {"method": method, "body": body, "key": key} | notes)
 
