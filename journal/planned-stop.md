@@ -27,6 +27,11 @@ backups name laws by name, so neither needed anything. A library keeps its finge
 Records keep their old fingerprints, since they are evidence. We first meant to replay them wherever the law still exists. But a library keeps its fingerprint
 while the code around it has changed, so that replay could blame an old release for a right command. Nothing from before format 14 is replayed, and the report says so.
 
+## A wrong guess
+
+We took the constant `first_format` for a mere number when we raised it from 12 to 14. But a unit did not ask gateways "of the first format" about a restarted turbine, and that now meant
+all of them. `MayLoseItsReplicasWhileTheyWaitToSaveItsRun` showed it, and the exception went.
+
 ## The check
 
 A command that migrates a whole site would have to reach every machine's disk, and an old disk that is put back later would still need converting. So each machine
@@ -56,5 +61,6 @@ Tests that were changed:
 - `CanBeForcedFromTheNewestDiskThoughThatCannotSave` ran in format 12, where no disk could show that its hosts were synced. It now fails the disk at each of 60 moments of the move, demands the same of each run, and demands that some need the force.
 - The fixtures' history is asked for until one second later, and must still have every old value. The fixture of format 13 showed that the last second of a span may be rounded away after a restart, by 2826b930 too, though its row is on disk.
 - `AnArrayKeepsEverything` still demands the old shelving after the upgrade. After it has restarted that turbine, it now demands that the shelving has ended.
+- The planted bug `older-format-ignores-the-resumption` was no longer caught in format 14, so we took its branch for one that served only format 12. It does not: it also protects a unit whose one running replica has an earlier time. `CommandsNoCycleAgainThoughAReplicaThatWasAwayHasKeptAnEarlierTime` now catches it, as `a-replica-that-ran-on-hides-the-resumption`.
 - The campaign's upgrades all go from format 14 to the rehearsal's. Seven in ten used to go from 12 to 13. No other draw of a seed has changed.
 - `RecordsAreExportedAndChecked` demands that the replay of formats 12 and 13 is reported as not judged, where format 12's was judged.

@@ -225,10 +225,20 @@ TEST_F(AUnit, DISABLED_CommandsNoCycleAgainThoughEveryDiskIsLost) {
   EXPECT_GT(sample.cycle, last);
 }
 
-// Its replicas come back as the next build, which could choose the next format.
+// Its gateway is of the next build, and its replicas come back as that, so they could choose the next format.
 class AUnitInTheOlderFormat : public AUnit {
  protected:
-  AUnitInTheOlderFormat() { unit.rig().hold_for_locks(); }
+  AUnitInTheOlderFormat() {
+    unit = Insider{};
+    const auto config = gateway::gateway_node_config_of(Insider::gateway_id.unit, Rig::schedule(),
+                                                        Rig::site_key, Rig::shipped_laws());
+    unit.gateway() = {config, Incarnation{1}, next_build};
+    unit.gateway().witness() = {0, 1};
+    unit.gateway().witness().load({});
+    run(6s);
+    EXPECT_EQ(report.configuration.format, newest_format);
+    unit.rig().hold_for_locks();
+  }
 };
 
 TEST_F(AUnitInTheOlderFormat, StaysInItOnEmptyDisksSinceAGatewayRemembersIt) {
@@ -253,6 +263,24 @@ TEST_F(AUnit, CommandsNoCycleAgainThoughTheReplicaThatOffersTheBaseHasNoResumpti
   unit.perform(Restart{turbine_node_index, false});
   for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}})
     unit.rig().step_clock(index, -10ms * (resumption - last) - 30s);
+  run(8s);
+  ASSERT_NE(sample.feedback.run, RunId{});
+  EXPECT_GT(sample.cycle, last);
+}
+
+// The one replica that has run on was cut off, and its clock is as early as the others'.
+TEST_F(AUnit, CommandsNoCycleAgainThoughAReplicaThatWasAwayHasKeptAnEarlierTime) {
+  unit.perform(Mute{0});
+  run(60s);
+  const Cycle last = sample.cycle;
+  const Cycle resumption = unit.rig().disk(1).value().resumption;
+  unit.rig().step_clock(0, -30s);
+  for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}}) {
+    unit.perform(Restart{index, true});
+    unit.rig().step_clock(index, -10ms * (resumption - last) - 30s);
+  }
+  unit.perform(Restart{turbine_node_index, false});
+  unit.perform(Mute{0});
   run(8s);
   ASSERT_NE(sample.feedback.run, RunId{});
   EXPECT_GT(sample.cycle, last);
