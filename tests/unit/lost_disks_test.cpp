@@ -225,7 +225,8 @@ TEST_F(AUnit, DISABLED_CommandsNoCycleAgainThoughEveryDiskIsLost) {
   EXPECT_GT(sample.cycle, last);
 }
 
-// Its gateway is of the next build, and its replicas come back as that, so they could choose the next format.
+// Its gateway is of the next build, and its replicas come back as that, so they could choose the
+// next format.
 class AUnitInTheOlderFormat : public AUnit {
  protected:
   AUnitInTheOlderFormat() {
@@ -268,19 +269,18 @@ TEST_F(AUnit, CommandsNoCycleAgainThoughTheReplicaThatOffersTheBaseHasNoResumpti
   EXPECT_GT(sample.cycle, last);
 }
 
-// The one replica that has run on was cut off, and its clock is as early as the others'.
+// The one replica that has run on was suspended with its clock, and the others begin earlier still.
 TEST_F(AUnit, CommandsNoCycleAgainThoughAReplicaThatWasAwayHasKeptAnEarlierTime) {
-  unit.perform(Mute{0});
+  unit.stall(0, 60s);
+  unit.rig().step_clock(0, -60s);
   run(60s);
   const Cycle last = sample.cycle;
   const Cycle resumption = unit.rig().disk(1).value().resumption;
-  unit.rig().step_clock(0, -30s);
   for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}}) {
     unit.perform(Restart{index, true});
-    unit.rig().step_clock(index, -10ms * (resumption - last) - 30s);
+    unit.rig().step_clock(index, -10ms * (resumption - last) - 60s);
   }
   unit.perform(Restart{turbine_node_index, false});
-  unit.perform(Mute{0});
   run(8s);
   ASSERT_NE(sample.feedback.run, RunId{});
   EXPECT_GT(sample.cycle, last);
