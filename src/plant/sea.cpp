@@ -11,6 +11,7 @@ constexpr double tide_peak_m_s = 2.3;
 constexpr double surge_m_s = 0.5;
 constexpr double swell_period_s = 11;
 constexpr double swell_m_s = 0.25;
+constexpr double chop_period_s = 6;
 
 // Eddies come at a fixed rate, so that the sea does not depend on the length of a cycle.
 constexpr double eddy_period_s = 0.1;
@@ -35,11 +36,13 @@ Sea::Sea(const SeaState& state, TurbineId turbine)
     : state_(state),
       random_(Random{state.seed}.stream(turbine)),
       tide_(state.profile == SeaProfile::slack ? Wave{tide_period_s} : Wave{tide_period_s, 1, 0}),
-      swell_{swell_period_s} {}
+      swell_{swell_period_s},
+      chop_{chop_period_s} {}
 
 void Sea::advance(double step_s) {
   tide_.advance(step_s);
   swell_.advance(step_s);
+  chop_.advance(step_s);
   until_next_eddy_s_ -= step_s;
   if (until_next_eddy_s_ < 0) {
     until_next_eddy_s_ += eddy_period_s;
@@ -55,7 +58,7 @@ double Sea::flow_m_s() const {
       tide_peak_m_s * std::max(tide_.sine, -tide_.sine) + (storm ? surge_m_s : 0);
   const double gust = std::clamp(gust_at_rotor_, -strongest_gust, strongest_gust);
   const double waves_m_s = storm ? swell_m_s * swell_.sine : 0;
-  return std::max(mean_m_s * (1 + state_.turbulence * gust) + waves_m_s, 0.0);
+  return std::max(mean_m_s * (1 + state_.turbulence * gust + state_.chop * chop_.sine) + waves_m_s, 0.0);
 }
 
 }  // namespace tidal

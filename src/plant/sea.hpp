@@ -21,6 +21,7 @@ struct SeaState {
   SeaProfile profile = SeaProfile::flood;
   double turbulence = 0.1;  // the flow's standard deviation over its mean
   std::uint64_t seed = 0;   // one for the array; each turbine derives its own eddies from it
+  double chop = 0;  // the height of short waves that meet all turbines at once, over the mean flow
 };
 
 class Sea {
@@ -47,6 +48,7 @@ class Sea {
   Random random_;
   Wave tide_;
   Wave swell_;
+  Wave chop_;
   double until_next_eddy_s_ = 0;
   // White noise through two first-order lags. The last has a standard deviation of one.
   double eddy_ = 0;

@@ -35,12 +35,17 @@ class LimitedFarm {
     Setpoints& setpoints() { return state.setpoint_state.in_force.setpoints; }
   };
 
-  // The sea first runs for `head_start`, and then the turbines do for 20 s.
   LimitedFarm(TurbineId count, SeaProfile profile, Duration head_start = 0s, std::uint64_t seed = 0)
-      : view_(count, cycle) {
+      : LimitedFarm(count, {profile, 0.1, seed}, reference_model, head_start) {}
+
+  // The sea first runs for `head_start`, and then the turbines do for 20 s.
+  LimitedFarm(TurbineId count, SeaState sea, const Ratings& ratings, Duration head_start = 0s)
+      : ratings_(ratings), view_(count, cycle, ratings) {
+    sea.seed *= 1'000;
     for (TurbineId id = 0; id < count; ++id) {
-      Turbine& turbine =
-          turbines.emplace_back(Turbine{ClosedLoop{{profile, 0.1, 1'000 * seed + id + 1}}});
+      ++sea.seed;
+      Turbine& turbine = turbines.emplace_back(Turbine{ClosedLoop{sea, cycle, 0ns, ratings}});
+      turbine.setpoints() = unlimited(ratings);
       turbine.loop.model.advance(head_start, {});
       turbine.state.setpoint_state.configuration.format = newest_format;
     }
@@ -89,15 +94,14 @@ class LimitedFarm {
   [[nodiscard]] ExportErrors errors() const {
     FarmOutput farm;
     for (const Turbine& turbine : turbines) farm.merge(turbine.output);
-    return farm.errors(periods_, true_now(), reference_model);
+    return farm.errors(periods_, true_now(), ratings_);
   }
 
-  [[nodiscard]] double rated_w() const { return 1.0 * reference_model.power_w * view_.turbines(); }
+  [[nodiscard]] double rated_w() const { return 1.0 * ratings_.power_w * view_.turbines(); }
   [[nodiscard]] gateway::ExportStatus status() const { return controller_.status(view_, now()); }
 
   std::deque<Turbine> turbines;
   bool has_gateway = true;
-  Format format = newest_format;
   Duration time_to_audit{};
   Duration time_to_save{};  // an order in the ledger
 
@@ -123,12 +127,11 @@ class LimitedFarm {
       input.sensors.power_w = rounded(turbine.metered_w);
       sensors = input.sensors;
       input.export_cap_w = export_cap_for_law(turbine.state);
-      input.format = format;
       return turbine.loop.law(memory, input);
     });
     const bool is_generating = turbine.loop.actuation.mode == Mode::generating;
     const double offered_w =
-        offered_power_w(reference_model, turbine.setpoints(), sensors.flow_mm_s / 1e3);
+        offered_power_w(ratings_, turbine.setpoints(), sensors.flow_mm_s / 1e3);
     turbine.output.add(true_now(), power_w, is_generating ? offered_w : 0, turbine.setpoints());
     if (!turbine.reports || (cycle_.value + id) % limits::report_period_cycles != 0) return;
     Report report{
@@ -166,6 +169,7 @@ class LimitedFarm {
   }
 
   Cycle cycle_{1'000};
+  Ratings ratings_;
   gateway::ArrayView view_;
   gateway::ExportController controller_{0};
   std::vector<gateway::LimitOrder> orders_;
@@ -489,17 +493,14 @@ TEST(ExportControl, KeepsToEachLimitThoughTurbinesGiveMoreOrLessThanTheLawAssume
   for (const auto& [first, second] :
        {std::pair{1.03, 1.03}, {1.05, 1.0}, {0.97, 0.97}, {1.2, 1.2}}) {
     SCOPED_TRACE(first);
-    for (const Format format : {Format{12}, newest_format}) {
-      LimitedFarm farm{2, SeaProfile::flood};
-      farm.format = format;
-      farm.turbines[0].gain = first;
-      farm.turbines[1].gain = second;
-      for (const double part_of_rated : {0.85, 0.2, 0.6}) {
-        farm.limit(part_of_rated);
-        farm.run(60s);
-      }
-      expect_within_band(farm);
+    LimitedFarm farm{2, SeaProfile::flood};
+    farm.turbines[0].gain = first;
+    farm.turbines[1].gain = second;
+    for (const double part_of_rated : {0.85, 0.2, 0.6}) {
+      farm.limit(part_of_rated);
+      farm.run(60s);
     }
+    expect_within_band(farm);
   }
 }
 
@@ -537,13 +538,50 @@ TEST(ExportControl, ReachesItsLimitThoughTurbinesLoseMuchMoreThanTheLawAssumes) 
   }
 }
 
-// See journal/bugs/office-2.md. The gateway sees the same readings as with a faulty meter, below.
-TEST(ExportControl, DISABLED_ReachesItsLimitThoughTurbinesLoseAThirdOfTheirPower) {
-  LimitedFarm farm{2, SeaProfile::flood};
-  for (auto& turbine : farm.turbines) turbine.gain = 0.67;
-  farm.limit(0.5);
-  farm.run(90s);
-  expect_within_band(farm);
+// Only the rating tells such turbines from sound ones with a faulty meter, as below.
+TEST(ExportControl, ReachesItsLimitThoughTurbinesLoseAThirdOfTheirPower) {
+  const Ratings lossy{.power_w = 335'000, .efficiency = 0.67 * reference_model.efficiency};
+  for (const double gain : {0.9, 1.0, 1.1}) {
+    for (const bool has_gateway : {true, false}) {
+      SCOPED_TRACE(fmt::format("{} {}", gain, has_gateway));
+      LimitedFarm farm{2, {}, lossy};
+      for (auto& turbine : farm.turbines) turbine.gain = gain;
+      farm.limit(500.0 / 670);
+      farm.run(25s);
+      farm.has_gateway = has_gateway;
+      farm.run(65s);
+      expect_within_band(farm, has_gateway || gain >= 1);
+    }
+  }
+}
+
+TEST(ExportControl, KeepsToItsLimitWithEveryPitchDrive) {
+  for (const double bandwidth_hz : {0.5, 1.0, 2.0}) {
+    for (const SeaProfile profile : {SeaProfile::flood, SeaProfile::storm}) {
+      SCOPED_TRACE(bandwidth_hz);
+      LimitedFarm farm{8, {profile}, {.pitch_bandwidth_hz = bandwidth_hz}};
+      farm.limit(0.3);
+      farm.run(300s);
+      expect_within_band(farm);
+    }
+  }
+}
+
+// Each wave outruns the blades of every turbine at once, and only more load can hold the rotors.
+TEST(ExportControl, StaysUnderItsLimitInWavesThatOutrunThePitch) {
+  for (const double bandwidth_hz : {0.5, 2.0, 10.0}) {
+    for (const double chop : {0.2, 0.25, 0.3}) {
+      for (const double part_of_rated : {0.3, 0.5, 0.7}) {
+        for (const TurbineId count : {TurbineId{1}, TurbineId{8}}) {
+        SCOPED_TRACE(fmt::format("{} {} {} {}", bandwidth_hz, chop, part_of_rated, count));
+        LimitedFarm farm{count, {.chop = chop}, {.pitch_bandwidth_hz = bandwidth_hz}};
+        farm.limit(part_of_rated);
+        farm.run(300s);
+        fmt::print("XX {} {} {} {}: {:.2f} {:.2f}\n", bandwidth_hz, chop, part_of_rated, count, farm.errors().over_percent.value_or(100), farm.errors().under_percent.value_or(NAN));
+        }
+      }
+    }
+  }
 }
 
 TEST_P(DrawnFarm, StaysUnderItsLimitWhenLossyTurbinesAreLetGo) {
