@@ -30,12 +30,12 @@ constexpr std::string_view name_of(Mode mode) {
 
 constexpr std::string_view name_of(StopCause cause) {
   return name_among(cause, "none", "no_majority", "watchdog", "overspeed", "bad_sensor",
-                    "faulty_law", "unproven", "turbine_fault");
+                    "faulty_law", "unproven", "turbine_fault", "untested");
 }
 
 constexpr std::string_view name_of(SensorRule rule) {
   return name_among(rule, "none", "stale", "invalid", "out_of_range", "jumping", "stuck",
-                    "reported", "unwritable");
+                    "reported", "unwritable", "disagrees", "slow", "untested");
 }
 
 constexpr std::string_view name_of(MeasurementQuality quality) {
@@ -45,7 +45,7 @@ constexpr std::string_view name_of(MeasurementQuality quality) {
 
 constexpr std::string_view name_of(LawFault fault) {
   return name_among(fault, "none", "out_of_range", "crashed", "overran", "diverged", "missing",
-                    "out_of_memory");
+                    "out_of_memory", "shut_down");
 }
 
 constexpr std::string_view name_of(Role role) {

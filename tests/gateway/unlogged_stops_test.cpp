@@ -42,8 +42,10 @@ class AStoppedTurbine : public Site {
     ScriptedArray& array = machines[gateway].array;
     for (const TurbineId id : body["turbines"]) {
       stop_at_unit(id);
+      const Revision revision =
+          array.replica(id, 0).report.newest.version.revision + std::exchange(overtaken_by, 0);
       for (ReplicaIndex index = 0; index < 2; ++index) {
-        array.answer({id, index}, Outcome::on_disk, Revision{5}, cycle_at(id) + 3);
+        array.answer({id, index}, Outcome::on_disk, revision, cycle_at(id) + 3);
       }
     }
     ASSERT_TRUE(until([&] { return answer->status == 200; }));
@@ -64,6 +66,7 @@ class AStoppedTurbine : public Site {
     return turbines;
   }
 
+  int overtaken_by = 0;  // so many revisions come before that of the next order's first turbine
   const std::vector<Json> only_the_first{Json::array({0})};
 };
 
@@ -162,6 +165,7 @@ TEST_F(ALimitedTurbine, GetsOneEntryIfTheTrailLacksItsLimitThoughItHadThatBefore
 // TALLY-3. The two orders overlap, and the one that was audited first was carried out last.
 TEST_F(ALimitedTurbine, ThatIsAnHourAheadOfTheOthersGetsNoEntryForALimitThatTheTrailHas) {
   leap_an_hour(0);
+  overtaken_by = 2;
   order(0, "setpoints", {{"turbines", {0, 1}}, {"power_limit_w", 100'000}});
   order(0, "setpoints", {{"turbines", {0}}, {"power_limit_w", 300'000}});
   for (const TurbineId id : every_turbine(2)) limit_at_unit(id);
@@ -170,7 +174,7 @@ TEST_F(ALimitedTurbine, ThatIsAnHourAheadOfTheOthersGetsNoEntryForALimitThatTheT
 }
 
 // TALLY-3.
-TEST_F(ALimitedTurbine, DISABLED_ThatIsAnHourAheadGetsAnEntryIfTheTrailLacksItsLimit) {
+TEST_F(ALimitedTurbine, ThatIsAnHourAheadGetsAnEntryIfTheTrailLacksItsLimit) {
   order(0, "setpoints", {{"turbines", {0, 1}}, {"power_limit_w", 100'000}});
   pass(6s);
   order(0, "setpoints", {{"turbines", {0}}, {"power_limit_w", 300'000}});
@@ -178,6 +182,23 @@ TEST_F(ALimitedTurbine, DISABLED_ThatIsAnHourAheadGetsAnEntryIfTheTrailLacksItsL
   for (const TurbineId id : every_turbine(2)) limit_at_unit(id);
   restart_gateways();
   EXPECT_EQ(trail(1, "action=limit.found").size(), 1);
+}
+
+// PRESS-3. Gateway 1 learns of the order from the other, but cannot write it.
+TEST_F(ALimitedTurbine, GetsNoEntryFromAGatewayWhoseDiskHasYetToTakeItsOrder) {
+  kill(1);
+  order(0, "setpoints", {{"turbines", {0}}, {"power_limit_w", 100'000}, {"run", false}});
+  limit_at_unit(0);
+  start(1, /*waits=*/false);
+  std::optional<FullDisk> full_disk;
+  cut(0, 1);
+  pass(500ms);
+  full_disk.emplace();
+  heal();
+  pass(8s);
+  full_disk.reset();
+  pass(8s);
+  EXPECT_THAT(trail(0, "who=(unknown)"), testing::IsEmpty());
 }
 
 TEST_F(ALimitedTurbine, GetsOneEntryIfTheTrailLacksItsExportOrder) {

@@ -167,6 +167,14 @@ TEST(ModbusConnection, SaysThatADeviceIsDown) {
       fmt::format("cannot connect to 127.0.0.1 port {} (Connection refused)", plc.address().port));
 }
 
+TEST(ModbusConnection, TakesAMissingInterfaceForADeviceThatIsDown) {
+  const std::string host = "fe80::5%absent0";
+  EXPECT_NO_THROW(parsed(replaced(example_map(), "127.0.0.1", host)));
+  EXPECT_FALSE(is_ip_address("fe80::5%") || is_ip_address("plc%eth0") || is_ip_address("f::x%lo"));
+  ModbusConnection connection{{host}};
+  EXPECT_THAT(failure_of_read(connection).text, HasSubstr("no such interface"));
+}
+
 TEST(ModbusConnection, RefusesADescriptorThatWouldOverflowLibmodbus) {
   const Plc plc;
   rlimit limit{};
@@ -225,8 +233,8 @@ TEST(ModbusDriver, ReadsEachSignalInItsUnit) {
   for (const ChannelRead& read : open_driver(parsed(plc.map()))->read()) {
     values.push_back(read.value.value_or(1e9));
   }
-  EXPECT_THAT(values, ElementsAre(DoubleEq(-2.1), 0.001, 90, -40, -2, DoubleEq(41.5), 1, 40'001));
-  EXPECT_EQ(plc.ask("requests"), "ff0300000009 ff0400140001");
+  EXPECT_THAT(values, ElementsAre(DoubleEq(-2.1), 0.001, 90, -40, -2, DoubleEq(41.5), 1, 0.001, 1, 40'001));
+  EXPECT_EQ(plc.ask("requests"), "ff030000000b ff0400140001");
 }
 
 TEST(ModbusDriver, ReadsAScanCounterAmongTheInputRegisters) {
@@ -249,7 +257,7 @@ TEST(ModbusDriver, AsksNoMoreInAPollOnceTheConnectionBreaks) {
   Plc plc;
   plc.ask("next drop");
   for (const ChannelRead& read : open_driver(parsed(plc.map()))->read()) EXPECT_FALSE(read.value);
-  EXPECT_EQ(plc.ask("requests"), "ff0300000009");
+  EXPECT_EQ(plc.ask("requests"), "ff030000000b");
 }
 
 TEST(ModbusDriver, WritesNeighbouringOutputsAndTheHeartbeatAtOnce) {
@@ -292,7 +300,7 @@ TEST(ModbusDriver, LetsAWriteInBetweenTheRequestsOfARead) {
     driver->write(std::vector{9.25, 8300.0, 0.0}, WriteDeadline::max());
   });
   driver->read();
-  EXPECT_EQ(plc.ask("requests"), "ff0300000009 ff100064000408039d206c00000001 ff0400140001");
+  EXPECT_EQ(plc.ask("requests"), "ff030000000b ff100064000408039d206c00000001 ff0400140001");
 }
 
 TEST(ModbusDriver, InServiceAsksOnceMoreForALostReply) {
@@ -301,10 +309,10 @@ TEST(ModbusDriver, InServiceAsksOnceMoreForALostReply) {
   driver->between_requests([] {});
   plc.ask("next drop well drop");
   EXPECT_EQ(driver->read().at(standard_input::pitch).value, 90);
-  EXPECT_EQ(plc.ask("requests"), "ff0300000009 ff0300000009 ff0400140001");
+  EXPECT_EQ(plc.ask("requests"), "ff030000000b ff030000000b ff0400140001");
   plc.ask("next well drop");
   driver->read();
-  EXPECT_EQ(plc.ask("requests"), "ff0300000009 ff0400140001")
+  EXPECT_EQ(plc.ask("requests"), "ff030000000b ff0400140001")
       << "the oil can wait for the next poll";
 }
 
@@ -315,7 +323,7 @@ TEST(ModbusDriver, AsksLastForWhatCanWaitLongest) {
   open_driver(parsed(plc.map() + fault + "name = 'a'\naddress = 0\nstale_after_ms = 500" + fault +
                      "name = 'b'\naddress = 5"))
       ->read();
-  EXPECT_EQ(plc.ask("requests"), "ff0300000009 ff0200050001 ff0200000001 ff0400140001");
+  EXPECT_EQ(plc.ask("requests"), "ff030000000b ff0200050001 ff0200000001 ff0400140001");
 }
 
 TEST(ModbusDriver, FeathersInTheSafeStateButLeavesTorqueAndBrakeToThePlc) {
@@ -327,6 +335,35 @@ TEST(ModbusDriver, FeathersInTheSafeStateButLeavesTorqueAndBrakeToThePlc) {
   EXPECT_EQ(plc.ask("get holding 100 4"), "9000 8300 0 1");
   EXPECT_EQ(driver->enter_safe_state(), std::nullopt);
   EXPECT_EQ(plc.ask("get holding 100 4"), "9000 8300 0 0");
+}
+
+TEST(ModbusDriver, GivesTheSafeStateInWholeBlocksToADeviceThatTakesNoLess) {
+  for (const bool can_be_read : {true, false}) {
+    Plc plc;
+    plc.ask("blocks");
+    const auto driver = open_driver(parsed(plc.map()));
+    if (can_be_read) {
+      plc.ask("set holding 100 925 8300 0 7");
+    } else {
+      plc.ask("write_only");
+      EXPECT_THAT(driver->enter_safe_state(), Optional(HasSubstr("exception 2")));
+      driver->write(std::vector{9.25, 8300.0, 0.0}, WriteDeadline::max());
+    }
+    EXPECT_EQ(driver->enter_safe_state(), std::nullopt);
+    EXPECT_EQ(plc.ask("get holding 100 4"), "9000 8300 0 0");
+  }
+}
+
+TEST(ModbusDriver, AsksAUnitThatItsGatewayCannotReachOnlyOnceInEachCall) {
+  Plc plc;
+  const auto driver = open_driver(parsed(plc.map()));
+  driver->between_requests([] {});
+  plc.ask("silent 255");
+  driver->read();
+  plc.ask("requests");
+  driver->read();
+  driver->enter_safe_state();
+  EXPECT_EQ(plc.ask("requests"), "ff0300000009 ff1000670001020000");
 }
 
 }  // namespace

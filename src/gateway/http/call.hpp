@@ -43,8 +43,10 @@ struct AuditEvent {
   // Called once a disk has the entry, and a stop's outcome too. `is_counted` says whether damage to
   // it would be noticed; see CountSync.
   std::function<void(std::function<bool()> is_counted)> on_disk;
-  std::string who;   // Call::audit fills in these two
-  std::string from;  // a network address
+  std::string who;                    // Call::audit fills in these two
+  std::string from;                   // a network address
+  std::optional<Cycle> export_order;  // the tick of its ordinal, by which units know it
+  bool is_turned_away = false;  // this gateway could not take the call, which another may have
 };
 
 enum class AuditOutcome : std::uint8_t {
@@ -66,7 +68,9 @@ struct AuditResult {
   // For a stop, or if the disk is known to be slow, this waits for any disk, within bounds.
   // Otherwise it is called at once.
   std::function<void()> on_logged;
-  nlohmann::json stop_cycles;  // see AuditEntry in spec/openapi.json
+  nlohmann::json stop_cycles;  // see AuditEntry in spec/openapi.json for these three
+  nlohmann::json generations;
+  nlohmann::json revisions;
 };
 
 // Where calls are audited. store/audit_trail.hpp implements it.
@@ -140,6 +144,9 @@ struct Call {
   // The caller has a session or token, and this gateway may have missed its revocation.
   bool may_be_revoked = false;
 
+  // It came through one of the site's proxies, so its connection shows nothing of its age.
+  bool is_proxied = false;
+
   [[nodiscard]] std::string_view header(std::string_view name) const {
     return header_in(request.headers, name);
   }
@@ -153,6 +160,11 @@ struct Call {
   [[nodiscard]] std::optional<std::int64_t> number(std::string_view name, std::int64_t least = 0,
                                                    std::int64_t most = INT64_MAX) const;
 };
+
+// These two are for an order that has neither an expiry nor a condition, and so is dated by its
+// connection (link/dated_connection.hpp). The first throws an InputError that asks for `instead`.
+void refuse_if_proxied(const Call& call, std::string_view instead);
+Respond ending_connection(const Respond& respond);
 
 inline constexpr const char* waited_too_long =
     "nothing was changed, as the order waited too long; give it again";
