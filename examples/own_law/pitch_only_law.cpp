@@ -5,6 +5,7 @@
 // at most two thirds of rated power.
 #include "core/control/arithmetic.hpp"
 #include "core/control/law.hpp"
+#include "core/control/pitch_loop.hpp"
 #include "core/control/protection.hpp"
 
 namespace tidal {
@@ -38,11 +39,13 @@ double excess_rad_s(const LawInput& input) {
 }
 
 // A PI loop in velocity form. It outputs only a change of pitch, so retuning it is bumpless.
+// A drive that lags would swing at the full gain.
 double pitch_change_deg(const State& state, const LawInput& input, double step_s) {
   const Tuning& tuning = input.setpoints.tuning;
   const double gained_rad_s = (1.0 * input.sensors.rotor_speed_urad_s - state.speed_urad_s) / 1e6;
   const double resets = step_s * 1e3 / reset.or_default(tuning[1]);
-  return gain.or_default(tuning[0]) * (gained_rad_s + excess_rad_s(input) * resets);
+  const double for_drive = quiet_share(input.ratings) / quiet_share(reference_model);
+  return for_drive * gain.or_default(tuning[0]) * (gained_rad_s + excess_rad_s(input) * resets);
 }
 
 Actuation pitch_only_law(LawMemory& memory, const LawInput& input) {

@@ -1,6 +1,6 @@
 # OFFICE-2: Turbines that give 8% less than the law assumes stay that far under the export limit
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of the clients and the operator's tools, against a mock PLC.
 
@@ -8,10 +8,10 @@
 
 **Cause:** `unreckoned_loss_w` in src/gateway/link/export_allocator.cpp clamps the loss to `most_lost_of_rated`, which is 5%. Once the true loss is over that and the margin, `plan_for` takes a held turbine for `free`. `allocate` then counts none of its loss towards the trim, and the allowances add up to the target.
 
-**Fix:** In part. The allocator plans each turbine in the law's watts, which include its loss, so it no longer matters to the trim whether a turbine is held. It believes a loss of up to 5% of rated power plus 15% of the shaft's, and the part above the first grows by only 10 kW/s, since a slow meter shows one too. Only widening the bound left a cycle in which the turbines took turns at seeming free, 10% under the limit.
+**Fix:** The allocator plans each turbine in the law's watts, which include its loss, so it no longer matters to the trim whether a turbine is held. It believes a loss of up to 5% of rated power plus 15% of the shaft's, and the part above the first grows by only 10 kW/s, since a slow meter shows one too. Only widening the bound left a cycle in which the turbines took turns at seeming free, 10% under the limit.
 
-What remains is a larger loss, which is not made up. Two turbines that lose a third stay 26% under their limit, which breaks X2. The gateway cannot make it up safely from what it has. A sound turbine whose meter has lost one phase of three, and a turbine that really loses a third, give the same torque, speed and power in every cycle. So any allocator grants both the same allowances. If those bring the second to within 2% of the limit, they take the first to 0.98 / 0.67 of it, or 46% over, at the grid's connection and with no alarm. History does not tell them apart, since a meter may be faulty from the start. The farm therefore stays low. Only a new input would end it: the grid's meter, or an efficiency that the site declares.
+A larger loss cannot be made up from the readings. A sound turbine whose meter has lost one phase of three, and a turbine that really loses a third, give the same torque, speed and power in every cycle. So the site now declares its `efficiency` in `[ratings]`, which the laws and the allocator both use. A turbine that is over a fifth below what it declares is stopped, with its power and torque named ([RATIO-1](ratio-1.md)).
 
-**Test:** `ExportControl.DISABLED_ReachesItsLimitThoughTurbinesLoseAThirdOfTheirPower` shows what remains. `ExportControl.ReachesItsLimitThoughTurbinesLoseMuchMoreThanTheLawAssumes` guards the rest. `ExportControl.MakesUpForNoLossThatOnlyAFaultyMeterCouldShow` and `DrawnFarm.StaysUnderItsLimitWhenLossyTurbinesAreLetGo` guard against an excess.
+**Test:** `ExportControl.ReachesItsLimitThoughTurbinesLoseAThirdOfTheirPower` and `ExportControl.ReachesItsLimitThoughTurbinesLoseMuchMoreThanTheLawAssumes`. `ExportControl.MakesUpForNoLossThatOnlyAFaultyMeterCouldShow` and `DrawnFarm.StaysUnderItsLimitWhenLossyTurbinesAreLetGo` guard against an excess.
 
-**Cost:** A meter that reads up to a fifth low is believed, where it was a twentieth at rated power.
+**Cost:** A meter that reads up to a fifth low is believed, where it was a twentieth at rated power. One efficiency holds for the whole site.

@@ -1,6 +1,6 @@
 # RIG-1: One wild pitch reading turns the blades towards fine, and the power far past its limit
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of the recent fixes to real turbines, against a mock PLC.
 
@@ -8,8 +8,8 @@
 
 **Cause:** By the code, and not traced: `PitchTrim::observe` in src/core/actuator/pitch_trim.cpp takes one reading above the recent demands for another zero, and moves the trim by up to 5° at once. `PitchTrim::apply` adds the trimmed demand to `written_deg_`, so the true reading that follows is within that range, and does not take the trim back. The law leads the reading by only 1°, so it cannot hold the blades until the trim has been unlearnt.
 
-**Fix:** The trim is learnt only in the first 30 s of a start, and not for a second after the reading has leapt faster than blades can turn. The first case stays at 298 kW. What remains needs those 30 s: a wild value that the blades could have reached, such as 4° from a sensor that measures every 200 ms, still teaches a wrong trim. To try: let a true reading take the trim back. The fix that caused this stays, because that bug tripped the turbine on overspeed in every start.
+**Fix:** The trim is deleted. The law moves on from its own last demand, so no reading of the pitch can turn the blades. An earlier fix only narrowed when the trim was learnt. [The design](../pitch-loop.md).
 
-**Test:** `AWildPitchReading.BreaksNoPowerLimit`. `AWildPitchReading.DISABLED_BreaksNoPowerLimitThoughItsSensorIsSlowAndTheStartRecent` shows the rest.
+**Test:** `WithEachDrive.NoWildReadingButTheSpeedsChangesACommand` and `AWildPitchReading.BreaksNoPowerLimit`.
 
-**Cost:** A zero that slips while the turbine runs is learnt only in its next start.
+**Cost:** A reading that is over 6° high makes a demand for finer pitch wait while it lasts.

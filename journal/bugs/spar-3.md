@@ -1,6 +1,6 @@
 # SPAR-3: A pitch that reads 1.2° low keeps the blades from turning to feather, and the turbine trips on overspeed
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** an independent test of real turbines, against a mock PLC.
 
@@ -8,8 +8,8 @@
 
 **Cause:** `next_pitch_deg` in src/core/control/pitch_and_brake_law.cpp keeps the demand within `pitch_lead_deg`, 1°, of the reading, plus one step. With a larger error, every demand is below the true pitch, so the blades only ever turn to fine. `move_towards` in src/core/law/library_law.cpp has the same rule. No rule of `SensorMonitor` looks at a reading that moves away from its demand.
 
-**Fix:** The turbine's side learns the difference between the two zeros, up to 5°, and adds it to what the drive is told ([imperfect-devices](../imperfect-devices.md)). That serves every law, in either format. No fix of this round caused it, but its own caused [RIG-1](rig-1.md). What remains: a drive with a dead band of 1.2° never starts, and latches `pitch is stuck`. To try: let the trim grow while a demand moves nothing.
+**Fix:** The shipped laws and a library's limiter move on from their own last demand, so the reading's zero and the drive's dead band no longer matter to them. The first fix learnt the difference between the two zeros, which caused [RIG-1](rig-1.md), and is deleted. [The design](../pitch-loop.md).
 
-**Test:** `APitchWithAnotherZeroThanItsDrive.LetsTheLawTurnTheBladesBothWays` and `APitchWithAnotherZeroThanItsDrive.IsStillSentToFullFeatherInAStop`. `APitchDriveWithADeadBand.DISABLED_StartsItsTurbine` shows the rest.
+**Test:** `WithEachDrive.APitchWithAnotherZeroLetsTheTurbineStartStopAndStartAgain`, `LibraryLaw.MovesASlowDriveAtItsFullRateWhateverThePitchReads` and `APitchDriveWithADeadBand.StartsItsTurbine`.
 
-**Cost:** With such a reading, the drive gets another figure than the command has. A stop's 90° is never changed.
+**Cost:** A site's own law that keeps its demand near the reading no longer gets a trim. A law that takes over from the reading, as after a safe stop, moves the blades once by the error of its zero.

@@ -251,6 +251,52 @@ TEST(LibraryLaw, HoldsItsCommandForASuspectSensorAndNeverShowsItToTheLibrary) {
   EXPECT_EQ(calls, 11);
 }
 
+// The load is taken off while the library is not asked, and only the limiter can catch the rotor.
+TEST(LibraryLaw, GoesOnGuardingTheRotorWhileAnotherReadingIsBad) {
+  for (const double bandwidth_hz : {0.5, 10.0}) {
+    int calls = 0;
+    FakeDiscon library{[&] { return ++calls, DisconDemand{6, 8'000}; }};
+    LibraryLaw law{library, 10ms};
+    Turbine turbine{ClosedLoop{{.turbulence = 0}, 10ms, 0ns, {.pitch_bandwidth_hz = bandwidth_hz}}};
+    turbine.run_for(law, 30s);
+    const int calls_before = calls;
+    turbine.loop.setpoints.power_limit_w = 100'000;
+    for (int step = 0; step < 1'000; ++step) {
+      turbine.loop.step([&](LawMemory&, LawInput input) {
+        input.sensors.suspect = 1U << standard_input::pitch;
+        return law.step(input).actuation;
+      });
+    }
+    EXPECT_EQ(calls, calls_before);
+    EXPECT_FALSE(turbine.loop.latch().is_set());
+    EXPECT_NEAR(turbine.loop.rotor().power_w(), 100'000, 5'000) << bandwidth_hz;
+  }
+}
+
+TEST(LibraryLaw, MovesASlowDriveAtItsFullRateWhateverThePitchReads) {
+  for (const std::int32_t zero_mdeg : {-4'500, 0, 4'500}) {
+    double wanted_deg = 10;
+    FakeDiscon library{[&] { return DisconDemand{wanted_deg, 1'000}; }};
+    LibraryLaw law{library, 10ms};
+    ClosedLoop loop{{.turbulence = 0}, 10ms, 0ns, {.pitch_bandwidth_hz = 0.5}};
+    const auto run_for = [&](int steps) {
+      for (; steps > 0; --steps) {
+        loop.step([&](LawMemory&, LawInput input) {
+          input.sensors.pitch_mdeg += zero_mdeg;
+          return law.step(input).actuation;
+        });
+      }
+      return loop.rotor().pitch_deg();
+    };
+    const double before_deg = run_for(3'000);
+    wanted_deg = 45;
+    const double moving_deg = run_for(150);
+    EXPECT_GT(moving_deg, before_deg + 9) << zero_mdeg;
+    EXPECT_NEAR(run_for(100) - moving_deg, 10, 0.3) << zero_mdeg;
+    EXPECT_NEAR(run_for(300), 45, 0.1) << zero_mdeg;
+  }
+}
+
 TEST(LibraryLaw, TripsAtTheSameOverspeedAsTheShippedLaw) {
   FakeDiscon library{[] { return DisconDemand{}; }};
   LawInput input = reading(0);

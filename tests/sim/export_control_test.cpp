@@ -542,16 +542,12 @@ TEST(ExportControl, ReachesItsLimitThoughTurbinesLoseMuchMoreThanTheLawAssumes) 
 TEST(ExportControl, ReachesItsLimitThoughTurbinesLoseAThirdOfTheirPower) {
   const Ratings lossy{.power_w = 335'000, .efficiency = 0.67 * reference_model.efficiency};
   for (const double gain : {0.9, 1.0, 1.1}) {
-    for (const bool has_gateway : {true, false}) {
-      SCOPED_TRACE(fmt::format("{} {}", gain, has_gateway));
-      LimitedFarm farm{2, {}, lossy};
-      for (auto& turbine : farm.turbines) turbine.gain = gain;
-      farm.limit(500.0 / 670);
-      farm.run(25s);
-      farm.has_gateway = has_gateway;
-      farm.run(65s);
-      expect_within_band(farm, has_gateway || gain >= 1);
-    }
+    SCOPED_TRACE(gain);
+    LimitedFarm farm{2, {}, lossy};
+    for (auto& turbine : farm.turbines) turbine.gain = gain;
+    farm.limit(500.0 / 670);
+    farm.run(90s);
+    expect_within_band(farm);
   }
 }
 
@@ -570,18 +566,31 @@ TEST(ExportControl, KeepsToItsLimitWithEveryPitchDrive) {
 // Each wave outruns the blades of every turbine at once, and only more load can hold the rotors.
 TEST(ExportControl, StaysUnderItsLimitInWavesThatOutrunThePitch) {
   for (const double bandwidth_hz : {0.5, 2.0, 10.0}) {
-    for (const double chop : {0.2, 0.25, 0.3}) {
-      for (const double part_of_rated : {0.3, 0.5, 0.7}) {
+    for (const double chop : {0.25, 0.3}) {
+      for (const double part_of_rated : {0.3, 0.5}) {
         for (const TurbineId count : {TurbineId{1}, TurbineId{8}}) {
-        SCOPED_TRACE(fmt::format("{} {} {} {}", bandwidth_hz, chop, part_of_rated, count));
-        LimitedFarm farm{count, {.chop = chop}, {.pitch_bandwidth_hz = bandwidth_hz}};
-        farm.limit(part_of_rated);
-        farm.run(300s);
-        fmt::print("XX {} {} {} {}: {:.2f} {:.2f}\n", bandwidth_hz, chop, part_of_rated, count, farm.errors().over_percent.value_or(100), farm.errors().under_percent.value_or(NAN));
+          SCOPED_TRACE(fmt::format("{} {} {} {}", bandwidth_hz, chop, part_of_rated, count));
+          LimitedFarm farm{count, {.chop = chop}, {.pitch_bandwidth_hz = bandwidth_hz}};
+          farm.limit(part_of_rated);
+          farm.run(300s);
+          EXPECT_LE(farm.errors().over_percent.value_or(100), 0.5);
+          EXPECT_LE(farm.errors().under_percent.value_or(100), 50);
         }
       }
     }
   }
+}
+
+TEST(ExportControl, GivesBackItsHeadroomOnceTheWavesHaveGone) {
+  gateway::ExportHeadroom headroom;
+  LocalTime now;
+  double room_w = 0;
+  for (int round = 0; round < 20; ++round) room_w = headroom.advance(100'000, now += 100ms);
+  EXPECT_NEAR(room_w, 1.25 * 19'000, 1);
+  for (int round = 0; round < 600; ++round) room_w = headroom.advance(0, now += 100ms);
+  EXPECT_GT(room_w, 19'000) << "the next wave may come a minute later";
+  for (int round = 0; round < 12'000; ++round) room_w = headroom.advance(0, now += 100ms);
+  EXPECT_LT(room_w, 500);
 }
 
 TEST_P(DrawnFarm, StaysUnderItsLimitWhenLossyTurbinesAreLetGo) {

@@ -41,6 +41,10 @@ constexpr double torque_rate_nm_s = 40'000;  // for the reference model; scaled 
 
 // Torque is flat down to this share below the target speed, and steep below that.
 constexpr double speed_band = 0.04;
+// While pitched blades are on their way back, the flow can still carry the load. So with a slow
+// drive the band is wider by this for each degree of pitch, up to the second figure.
+constexpr double band_per_deg = 0.02;
+constexpr double widest_further_band = 0.12;
 constexpr double steep_rad_s = 0.1;  // from no torque to rated
 
 // The guard's speeds are shares of rated. It sets in later with a slower drive, or each gust would
@@ -210,9 +214,12 @@ double next_torque_nm(const PitchLawState& state, const StepInput& now) {
   const double steep_nm_per_rad_s = now.rated.torque_nm / steep_rad_s;
   const double best_nm = now.rated.best_torque_per_flow_squared() / now.rated.load_factor() *
                          squared(now.rated.matching_flow_m_s(speed_rad_s));
+  const double band =
+      speed_band + (1 - quiet_share(now.rated)) *
+                       std::min(state.pitch.aim_deg * band_per_deg, widest_further_band);
   const double holding_nm =
       now.rated.torque_nm +
-      (speed_rad_s - state.target_speed_rad_s * (1 - speed_band)) * steep_nm_per_rad_s;
+      (speed_rad_s - state.target_speed_rad_s * (1 - band)) * steep_nm_per_rad_s;
   const double allowed_nm = state.surplus.torque_nm(state.power_ceiling_w, speed_rad_s, now.rated);
   const double working_nm =
       std::min({std::max(best_nm, holding_nm), allowed_nm, now.rated.torque_nm});

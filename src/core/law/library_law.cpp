@@ -49,7 +49,9 @@ void take_over(OverrideState& state, const LawInput& input) {
   const bool handed_over = input.handover && !input.stop_latched;
   state.pitch_deg = (handed_over ? input.handover->pitch_mdeg : sensors.pitch_mdeg) / 1e3;
   state.torque_nm = handed_over ? input.handover->torque_nm : sensors.torque_nm;
-  state.power_ceiling_w = std::max(sensors.power_w, 0);
+  const double shaft_w =
+      state.surplus.power_w(state.torque_nm, sensors.rotor_speed_urad_s / 1e6, input.ratings);
+  state.power_ceiling_w = std::max<double>({shaft_w, 1.0 * sensors.power_w, 0});
   state.initialized = 1;
 }
 
@@ -99,6 +101,24 @@ void move_towards(OverrideState& state, const DisconDemand& demand, const LawInp
       std::min(rated_torques_per_s * step_s, largest_torque_step) * rated.torque_nm;
   state.pitch_deg = demand.pitch_deg;
   state.torque_nm = approach(state.torque_nm, demand.torque_nm, torque_step_nm);
+}
+
+// The library is not asked while a reading is bad, so its last demands stand. But as long as the
+// speed is good, the limiter goes on guarding the rotor, and stops it if it must.
+void go_on_without_library(OverrideState& state, LawMemory& memory, const Actuation& limiter,
+                           double last_wanted_deg, const LawInput& input, double step_s) {
+  if (state.initialized == 0 || input.stop_latched ||
+      input.sensors.is_suspect(standard_input::rotor_speed)) {
+    return;
+  }
+  if (limiter.mode == Mode::stopping)
+    move_towards(state, {limiter.pitch_mdeg / 1e3, 1.0 * limiter.torque_nm}, input, step_s);
+  if (limiter.mode != Mode::generating) return;
+  ramp_ceiling(state, input, step_s);
+  const double wanted_deg = std::min(last_wanted_deg, state.pitch_deg);
+  const double pitch_deg = choose_pitch(memory, state.pitch_deg, wanted_deg, input).pitch_deg;
+  move_towards(state, {pitch_deg, limited_torque_nm(state.torque_nm, limiter, state, input)}, input,
+               step_s);
 }
 
 // Whether every further input that has a record is good, or else is not declared.
@@ -151,9 +171,9 @@ LawStep LibraryLaw::step(const LawInput& given) {
   library_had_pitch_ = false;
 
   DisconDemand wanted{.blade_offsets_deg = load<BladeOffsets, offsets_at>(memory_)};
-  // The library is never shown a reading that is not plausible. The last command is held instead.
+  const double step_s = in_s(std::clamp<Duration>(input.elapsed, 0ns, 100ms));
+  // The library is never shown a reading that is not plausible.
   if (assessment.usable && are_blades_measured(input.signals)) {
-    const double step_s = in_s(std::clamp<Duration>(input.elapsed, 0ns, 100ms));
     if (state.initialized == 0 || input.stop_latched) take_over(state, input);
     // A safe stop only pauses the library until the rotor is at rest, since it may be ridden
     // through.
@@ -180,6 +200,9 @@ LawStep LibraryLaw::step(const LawInput& given) {
       state.power_ceiling_w = std::max(input.sensors.power_w, 0);
     }
     move_towards(state, demand, input, step_s);
+  } else {
+    const double last_wanted_deg = run.calls > 0 ? run.pitch_deg : state.pitch_deg;
+    go_on_without_library(state, memory_, command, last_wanted_deg, input, step_s);
   }
   store<pitch_and_brake_bytes>(memory_, state);
   store<offsets_at>(memory_, wanted.blade_offsets_deg);

@@ -90,6 +90,15 @@ double unreckoned_loss_w(const TurbineView& turbine, double last_w, const Rating
   return std::clamp(lost_w, 0.0, std::max(usual_w, is_plausible ? grown_w : 0));
 }
 
+// What a turbine gives above its cap because its rotor is too fast, and pitch has not caught it
+// yet.
+double forced_power_w(const TurbineView& turbine, double cap_w, const Ratings& ratings) {
+  const double speed_rad_s = turbine.reading(standard_input::rotor_speed).value_or(0) / 1e6;
+  const double guarding_w = ratings.watts_per_torque_and_speed() * speed_rad_s *
+                            guarding_torque_nm(speed_rad_s, 1, ratings);
+  return std::clamp(power_of(turbine) - cap_w, 0.0, guarding_w);
+}
+
 // A turbine keeps as much of its last allowance as it is expected to use. A plan is in the law's
 // watts, as the allowance is, and so includes the loss.
 TurbinePlan plan_for(const TurbineView& turbine, double trend_w, double last_w, double loss_w,
@@ -220,12 +229,13 @@ Duration longest_shedding(std::span<const TurbineView> turbines, const Ratings& 
 
 std::vector<std::int32_t> ExportAllocator::allocate(std::span<const TurbineView> turbines,
                                                     double silent_w, double target_w,
-                                                    const Ratings& ratings) {
+                                                    const Ratings& ratings, LocalTime now) {
   const double rated_w = ratings.power_w;
   last_rounds_.resize(turbines.size());
   std::vector<TurbinePlan> plans(turbines.size());
   double output_w = 0;
   double lost_w = 0;
+  double forced_w = 0;
   double reserved_w = silent_w;
   for (std::size_t id = 0; id < turbines.size(); ++id) {
     const TurbineView& turbine = turbines[id];
@@ -246,10 +256,13 @@ std::vector<std::int32_t> ExportAllocator::allocate(std::span<const TurbineView>
     last_rounds_[id] = {power_w, cap_w, rounds_over, loss_w};
     output_w += std::max<double>(turbine.power_w().value_or(0), -most_lost_of_rated * rated_w);
     lost_w += loss_w;
+    forced_w += forced_power_w(turbine, cap_w, ratings);
     reserved_w += unchecked_rise_w(turbine);
   }
 
-  const double aim_w = target_w * export_aim - reserved_w;
+  const double headroom_w = headroom_.advance(forced_w, now);
+  const double aim_w =
+      std::min(target_w * export_aim, std::max(target_w - headroom_w, 0.0)) - reserved_w;
   trim_w_ = std::clamp(trim_w_ + trim_gain * (aim_w - output_w), least_trim * target_w,
                        most_trim * target_w + lost_w);
   share_out(plans, aim_w + trim_w_, target_w, rated_w);

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "gateway/link/array_view.hpp"
+#include "gateway/link/export_headroom.hpp"
 
 namespace tidal::gateway {
 
@@ -29,7 +30,7 @@ class ExportAllocator {
   // Returns an allowance for each turbine, which is meaningless for one that is not metered.
   // `silent_w` is the most that those may be producing.
   std::vector<std::int32_t> allocate(std::span<const TurbineView> turbines, double silent_w,
-                                     double target_w, const Ratings& ratings);
+                                     double target_w, const Ratings& ratings, LocalTime now);
 
  private:
   struct LastRound {
@@ -42,6 +43,7 @@ class ExportAllocator {
   std::vector<std::optional<LastRound>> last_rounds_;  // by turbine
   // The integral term, for turbines that run steadily above or below their allowances.
   double trim_w_ = 0;
+  ExportHeadroom headroom_;
 };
 
 }  // namespace tidal::gateway

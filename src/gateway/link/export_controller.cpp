@@ -469,7 +469,7 @@ void ExportController::grant(const ArrayView& array, Turbines turbines, std::int
   if (!allocator_) allocator_.emplace();
   const std::vector<std::int32_t> allowances = allocator_->allocate(
       with_bounds(turbines, unseen_), static_cast<double>(silent_w(array, turbines, now)),
-      static_cast<double>(target_w), array.ratings());
+      static_cast<double>(target_w), array.ratings(), now);
   // Once a limit has been lifted, nothing is left to hold back.
   const Duration hold = order_.limit_w ? longest_shedding(turbines, array.ratings()) : 0s;
   const auto hold_cycles =

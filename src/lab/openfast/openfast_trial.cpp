@@ -73,6 +73,10 @@ class TurbineSide {
       values_.channels[input] = {std::round(truth[input] / plc_steps[input]) * plc_steps[input],
                                  cycle};
     }
+    const SignalSet& signals = control_.instruments().signals();
+    const bool is_switch_closed = rotor.speed_rad_s < ratings_.trip_speed_rad_s();
+    values_.channels[signals.second_speed_index()] = values_.channels[standard_input::rotor_speed];
+    values_.channels[signals.switch_index()] = {is_switch_closed ? 1.0 : 0.0, cycle};
   }
 
   // As from a unit whose replicas agree.
