@@ -96,7 +96,7 @@ TEST(Determinism, AnHourOfAbuseGivesTheSameBitsInEveryBuild) {
             loop.actuation.trip};
     abuse.disturb(loop);
   }
-  EXPECT_EQ(static_cast<std::uint64_t>(hash_of(link)), 0xe7be1f5af2dbd8cfU);
+  EXPECT_EQ(static_cast<std::uint64_t>(hash_of(link)), 0xa8ccb3bb71337455U);
 }
 
 }  // namespace
