@@ -92,9 +92,11 @@ function(tidal_programs_with_law name)
     add_dependencies(${twin} ${program} ${name}_check)
     add_dependencies(${name} ${twin})
   endforeach()
-  if(TARGET tidal-law-host) # the programs look for it beside themselves
+  if(TARGET tidal-law-host) # the programs look for these beside themselves
     file(MAKE_DIRECTORY ${CMAKE_BINARY_DIR}/${name})
-    file(CREATE_LINK ../tidal-law-host ${CMAKE_BINARY_DIR}/${name}/tidal-law-host SYMBOLIC)
+    foreach(part tidal-law-host openfast tidal-openfast-bridge.so)
+      file(CREATE_LINK ../${part} ${CMAKE_BINARY_DIR}/${name}/${part} SYMBOLIC)
+    endforeach()
   endif()
 endfunction()
 

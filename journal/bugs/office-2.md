@@ -12,6 +12,6 @@
 
 A larger loss cannot be made up from the readings. A sound turbine whose meter has lost one phase of three, and a turbine that really loses a third, give the same torque, speed and power in every cycle. So the site now declares its `efficiency` in `[ratings]`, which the laws and the allocator both use. A turbine that is over a fifth below what it declares is stopped, with its power and torque named ([RATIO-1](ratio-1.md)).
 
-**Test:** `ExportControl.ReachesItsLimitThoughTurbinesLoseAThirdOfTheirPower` and `ExportControl.ReachesItsLimitThoughTurbinesLoseMuchMoreThanTheLawAssumes`. `ExportControl.MakesUpForNoLossThatOnlyAFaultyMeterCouldShow` and `DrawnFarm.StaysUnderItsLimitWhenLossyTurbinesAreLetGo` guard against an excess.
+**Test:** `ExportControl.ReachesItsLimitThoughTurbinesLoseAThirdOfTheirPower` and `ExportControl.ReachesItsLimitThoughTurbinesLoseMuchMoreThanTheLawAssumes`. `ExportControl.MakesUpForNoLossThatOnlyAFaultyMeterCouldShow` and `DrawnFarm.StaysUnderItsLimitWhenLossyTurbinesAreLetGo` guard against an excess. `APower.IsNamedWithTheTorqueUnlessItFitsTheDeclaredEfficiency` guards the stop.
 
 **Cost:** A meter that reads up to a fifth low is believed, where it was a twentieth at rated power. One efficiency holds for the whole site.

@@ -58,7 +58,8 @@ double Sea::flow_m_s() const {
       tide_peak_m_s * std::max(tide_.sine, -tide_.sine) + (storm ? surge_m_s : 0);
   const double gust = std::clamp(gust_at_rotor_, -strongest_gust, strongest_gust);
   const double waves_m_s = storm ? swell_m_s * swell_.sine : 0;
-  return std::max(mean_m_s * (1 + state_.turbulence * gust + state_.chop * chop_.sine) + waves_m_s, 0.0);
+  return std::max(mean_m_s * (1 + state_.turbulence * gust + state_.chop * chop_.sine) + waves_m_s,
+                  0.0);
 }
 
 }  // namespace tidal

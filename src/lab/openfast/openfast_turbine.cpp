@@ -34,7 +34,7 @@ enum SwapRecord : std::uint8_t {
   torque_demand = 47,
 };
 
-void prepare_case(const OpenFastFolders& folders, std::span<const FlowPoint> flow) {
+void prepare_case(const OpenFastFolders& folders, std::span<const FlowPoint> flow) try {
   if (!exists(folders.installed / "rm1"))
     throw InputError("OpenFAST is not installed; with micromamba, run `make openfast`");
   fs::create_directories(folders.run);
@@ -45,6 +45,9 @@ void prepare_case(const OpenFastFolders& folders, std::span<const FlowPoint> flo
   for (const FlowPoint& point : flow)
     table += fmt::format("{} {} 0 0 0 {} 0 0 0\n", point.time_s, point.flow_m_s, shear_exponent);
   write_text(folders.run / "flow.wnd", table);
+} catch (const fs::filesystem_error& error) {
+  throw InputError(fmt::format("cannot copy OpenFAST's case to {}: {}; choose another folder",
+                               folders.run.string(), error.code().message()));
 }
 
 // OpenFAST tells its controller no flow when the turbine is under water.
