@@ -11,7 +11,6 @@ constexpr double limit_w = 300'000;
 // Starts under a limit in a strong flow, and goes on into a weak one that needs fine pitch.
 void expect_it_keeps_to_its_limit(const PlcTraits& traits) {
   DeviceRig rig{traits};
-  rig.format = newest_format;
   rig.setpoints.power_limit_w = static_cast<std::int32_t>(limit_w);
   const auto is_over = [&] { return rig.rotor.power_w() > 1.03 * limit_w; };
   EXPECT_FALSE(rig.run_until(is_over, 60s)) << rig.rotor.power_w();
@@ -40,7 +39,6 @@ TEST(APitchWithAnotherZeroThanItsDrive, LetsTheLawTurnTheBladesBothWays) {
 TEST(APitchWithAnotherZeroThanItsDrive, IsStillSentToFullFeatherInAStop) {
   for (const double zero_deg : {-4.5, 4.5}) {
     DeviceRig rig{{.pitch_zero_deg = zero_deg}};
-    rig.format = newest_format;
     rig.run_for(40s);
     ASSERT_GT(rig.rotor.power_w(), limit_w);
     rig.lock();

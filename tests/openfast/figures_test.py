@@ -39,7 +39,8 @@ class InOpenFast(unittest.TestCase):
 
         # ROSCO hunts at rated flow when it runs alone too: see docs/openfast.md.
         excused = ["pitch travel in 2.0 m/s"] if LAW == "rosco" else []
-        missed = [line.split(",")[0].strip() for line in done.stdout.splitlines() if "MISSED" in line]
+        lines = done.stdout.splitlines()
+        missed = [line.split(",")[0].strip() for line in lines if "MISSED" in line]
         self.assertEqual((missed, done.returncode), (excused, len(excused)))
 
         log = columns_of(folder / f"{HERTZ}-hz" / "MHK_RM1_Floating.out")
@@ -49,7 +50,8 @@ class InOpenFast(unittest.TestCase):
         self.assertLess(max(log["RotSpeed"]) * math.pi / 30, 1.2 * 1.204)
         means_kw = [sum(power[row : row + 100]) / 100 for row in range(len(power) - 100)]
         self.assertTrue(495 < max(means_kw) < 505, max(means_kw))
-        for from_s, to_s, most in (45, 65, 0.3), (90, 110, 1.3 if excused else 0.3), (125, 135, 0.3):
+        at_rated_flow = 1.3 if excused else 0.3
+        for from_s, to_s, most in (45, 65, 0.3), (90, 110, at_rated_flow), (125, 135, 0.3):
             rates = changes_per_s(between(pitch, from_s, to_s))
             self.assertLess(sum(map(abs, rates)) / len(rates), most, from_s)
         for from_s, to_s in (135, 160), (195, 209):
