@@ -13,6 +13,8 @@ class ProducingSite : public Site {
 
   // The finished periods in which the clocks were right, and the energy of the whole year.
   Json outcome() {
+    // Threads decide how long the start took, and twins must read their turbines at the same times.
+    pass(ScriptedArray{}.now + ScriptedArray::warm_up + 1s - machines[0].array.now);
     produce_for(1s);
     leap(40 * 24h);
     for (int period = 0; period < 3; ++period) {

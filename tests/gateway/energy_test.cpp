@@ -1150,6 +1150,7 @@ TEST_F(EnergyReport, AgreesWithTheMetersAcrossAGatewaysCrash) {
   produce_for(10s);
   start(0);
   produce_for(5s);
+  pass(100ms);  // until each has read the meters' last values
   const Json restarted = report(0);
   const Json steady = report(1);
   EXPECT_THAT(restarted["energy_kwh"].get<double>() / meters_kwh(), DoubleNear(1, 0.005));
