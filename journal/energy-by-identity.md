@@ -65,5 +65,5 @@ All tests of the log now give their readings a run, and a restart begins a new o
 | `DetailGoesOnceThereAreEnoughNewerDays` demanded no rows | It demands nothing in them but gaps, which are no longer stored |
 | `APeriodThatAStepOfTheClockHasLengthenedReachesANewDisk` | The same for a row from before format 14, which now brings its energy with it |
 | LISTED-16's disabled test of a lone gateway asked for the report before the last 100 ms had been read | It waits for that reading, and keeps its bound |
-| `AgreesWithTheMetersAcrossAGatewaysCrash` compared the meters with a reading of up to 100 ms before, so it passed only if a start took certain times | It waits for the next reading, and keeps its bound |
+| `AgreesWithTheMetersAcrossAGatewaysCrash` and `OutlivesDisksThatAreReplacedInTurnAsSoonAsEachIsCurrent` compared the meters with a reading of up to 100 ms before, so they passed only if a start took certain times | They wait for the next reading, and keep their bounds |
 | `LetsOldEnergyReachANewDisk` | `OldEnergy.KeepsItsTotalsAndReachesANewDisk`, for formats 10 to 13 |

@@ -1278,6 +1278,7 @@ TEST_F(EnergyReport, OutlivesDisksThatAreReplacedInTurnAsSoonAsEachIsCurrent) {
     leap(10min);
     produce_for(5s);
   }
+  pass(100ms);  // until each has read the meters' last values
   const std::string old_day =
       "day=" +
       CalendarPeriod{CalendarUnit::day, start_of_period(machines[0].loop.utc() - 40 * 24h, one_day)}
@@ -1381,7 +1382,7 @@ TEST_F(EnergyReport, AWallClockThatIsWrongAtTheOnlyRunningGatewayMovesNoTime) {
   double observed_s = 0;
   const Json times = report(0)["time_s"];
   for (const double each : times) observed_s += each;
-  EXPECT_GE(observed_s, 2 * 144);
+  EXPECT_GE(std::lround(1e3 * observed_s), 2 * 144'000);
 }
 
 TEST_F(EnergyReport, ComesBackFromABackupWhateverTheClockSays) {
