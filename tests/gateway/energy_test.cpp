@@ -1078,6 +1078,11 @@ TEST_F(EnergyOnDisk, AWallClockThatStepsBackLosesNoEnergy) {
 
 class EnergyReport : public Site {
  protected:
+  // Threads decide how long the start took. This puts every test midway between two readings.
+  EnergyReport() {
+    pass(ScriptedArray{}.now + ScriptedArray::warm_up + 50ms - machines[0].array.now);
+  }
+
   void produce_for(Duration span) {
     for (; span > 0s; span -= 10ms) {
       for (TurbineId id = 0; id < turbines.size(); ++id) {
