@@ -76,7 +76,7 @@ describe("the console", () => {
     array.signal("CONT", "gateway 0");
     await eventually("the late copies", async () => {
       const { entries } = await array.call("/audit?who=olga&limit=10", undefined, 1);
-      return entries[0].gateway === 0;
+      return entries?.[0].gateway === 0; // it lists none while it catches up
     });
     await page.evaluate("location.hash = '#/audit'");
     await page.getByText("olga, by token scada").waitFor();
