@@ -48,8 +48,7 @@ TEST(APitchWithAnotherZeroThanItsDrive, IsStillSentToFullFeatherInAStop) {
   }
 }
 
-// SPAR-3.
-TEST(APitchDriveWithADeadBand, DISABLED_StartsItsTurbine) {
+TEST(APitchDriveWithADeadBand, StartsItsTurbine) {
   expect_it_keeps_to_its_limit({.dead_band_deg = 1.2});
 }
 
@@ -64,16 +63,11 @@ TEST(ASlowSpeedSensor, SwingsNoTurbineAboveItsLimit) {
   }
 }
 
-bool is_braked_in_a_storm(Format format) {
+TEST(BladesThatStopShortOfFeather, AreParkedInAStorm) {
   DeviceRig rig{{.end_stop_deg = 86}};
-  rig.format = format;
   rig.flow_factor = 1.5;
   rig.run_for(30s);
-  return !rig.latch().is_set() && rig.written && rig.written->brake;
-}
-
-TEST(BladesThatStopShortOfFeather, AreParkedInAStorm) {
-  EXPECT_TRUE(is_braked_in_a_storm(newest_format));
+  EXPECT_TRUE(!rig.latch().is_set() && rig.written && rig.written->brake);
 }
 
 // Returns the most that the power then exceeds a limit of 300 kW by.
@@ -101,7 +95,7 @@ TEST(AWildPitchReading, BreaksNoPowerLimit) {
   }
 }
 
-TEST(AWildPitchReading, DISABLED_BreaksNoPowerLimitThoughItsSensorIsSlowAndTheStartRecent) {
+TEST(AWildPitchReading, BreaksNoPowerLimitThoughItsSensorIsSlowAndTheStartRecent) {
   EXPECT_LT(excess_after_a_wild_pitch_w(25s, 4, 200ms), 15'000);
 }
 
