@@ -136,7 +136,7 @@ bool LedgerPeer::catch_up(const VersionVector& held, LocalTime stale_since) {
 std::optional<UtcTime> LedgerPeer::utc() const {
   // After a hang of this gateway the peer may be gone, or its clock set.
   const bool is_recent = is_connected_ && local_.loop.now() <= replied_at_ + 2 * peer_timeout;
-  if (!is_recent || progress_.utc_ms == 0) return std::nullopt;
+  if (!is_recent || !has_replied()) return std::nullopt;
   return UtcTime{1ms * (progress_.utc_ms + (local_.loop.now() - replied_at_) / 1ms)};
 }
 
