@@ -417,6 +417,7 @@ TEST_F(AColdStart, FromOldDisksGetsItsFormatBackBeforeItIsConfirmed) {
     report(1, [=](Report& it) {
       it.configuration.format = format;
       it.configuration_saved = true;
+      it.build.formats = next_build;
       if (it.build.laws.empty()) it.build.laws.push_back(it.configuration.law);
     });
   };

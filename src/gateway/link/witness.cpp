@@ -366,13 +366,13 @@ bool Witness::objects(TurbineId turbine) const {
   return (is_asked && is_behind(unit.decided, unit)) || (seal.owes(self_) && has_lost_latch(unit));
 }
 
-// A gateway that has lost its disk must not withdraw an objection, unless an engineer has given up
-// what it knew, or has had the unit take what another gateway witnessed.
+// A gateway that may have lost its disk must not withdraw an objection by itself. But one that has
+// merely restarted may find that the unit has taken another gateway's entry in this hold.
 bool Witness::has_forgotten_its_objection(const Unit& unit) const {
   const Seal& seal = unit.decided.seal;
   const bool is_confirmed = seal.round % Seal::rounds_per_hold != 0;
-  return seal.objected.contains(self_) && !unit.has_objected &&
-         !(is_confirmed && seal.spoken_for.contains(self_));
+  const bool is_made_good = !unit.began_empty && seal.spoken_for.contains(self_);
+  return seal.objected.contains(self_) && !unit.has_objected && !(is_confirmed && is_made_good);
 }
 
 // A gateway that has vouched, or was left out, has nothing for which the unit should wait.
@@ -383,7 +383,8 @@ bool Witness::awaits_a_copy(const Unit& unit, GatewaySet left_out) const {
 
 bool Witness::can_speak_for_itself(TurbineId turbine) const {
   const Unit& unit = of(turbine);
-  return is_loaded_ && (!has_forgotten_its_objection(unit) || objects(turbine) ||
+  const bool is_made_good = !unit.began_empty && unit.decided.seal.spoken_for.contains(self_);
+  return is_loaded_ && (!has_forgotten_its_objection(unit) || is_made_good || objects(turbine) ||
                         unit.latch.may_be_lost(is_on_history_of_latch(unit)));
 }
 
@@ -403,7 +404,8 @@ std::optional<Testimony> Witness::testimony(TurbineId turbine, LocalTime now,
     testimony.confirmation = {objects(turbine) ? unit.entry.seal : Seal{}, unit.order->left_out,
                               objects(turbine) && unit.latch.is_absent(),
                               objects(turbine) ? unit.entry.taken_in : HistoryPoint{}};
-  } else if (can_speak_for_itself(turbine) && (objects(turbine) || !awaits_a_copy(unit))) {
+  } else if (is_loaded_ &&
+             (objects(turbine) || !(has_forgotten_its_objection(unit) || awaits_a_copy(unit)))) {
     testimony.objects = objects(turbine);
     testimony.keeps_held = !testimony.objects && !may_release;
   } else {
