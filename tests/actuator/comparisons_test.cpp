@@ -1,5 +1,5 @@
-// What the turbine's side compares beside the speeds: the loop with its contract, the pitch with its
-// demand, and the power with torque times speed.
+// What the turbine's side compares beside the speeds: the loop with its contract, the pitch with
+// its demand, and the power with torque times speed.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 

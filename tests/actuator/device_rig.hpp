@@ -122,7 +122,7 @@ class DeviceRig {
   std::function<double(double)> second_fault;
   bool has_switch_tripped = false;
   bool does_switch_stop_the_rotor = true;
-  std::optional<Demand> written;                        // nothing while the PLC is left alone
+  std::optional<Demand> written;  // nothing while the PLC is left alone
   double top_speed_rad_s = 0;
   double top_braked_rad_s = 0;  // at which the PLC was told to brake
   double added_torque_nm = 0;   // the most by which it was told more than the actuator demanded
@@ -235,7 +235,8 @@ class DeviceRig {
     };
     for (std::size_t input = 0; input < truth.size(); ++input) {
       if (now_ % traits_.update[input] != 0ns) continue;
-      take(measured_[input], faults[input], truth[input] * traits_.gain[input], traits_.step[input]);
+      take(measured_[input], faults[input], truth[input] * traits_.gain[input],
+           traits_.step[input]);
     }
     const double twist = 1 + traits_.second_ripple * std::sin(3 * std::numbers::pi * in_s(now_));
     const double second = filtered_speed(1, traits_.second_filter) * traits_.second_gain * twist;

@@ -72,15 +72,14 @@ TEST(AnUntestedTurbine, NeverMovesHoweverOftenItIsRestartedAndSaysWhy) {
 }
 
 TEST(TheProofTest, PassesEverySoundTurbineSlowlyAndItThenRuns) {
-  const std::vector<PlcTraits> plcs{
-      {},
-      {.name = "light", .inertia_factor = 0.5},
-      {.name = "heavy", .inertia_factor = 3, .pitch_zero_deg = -3},
-      {.name = "slow and coarse",
-       .step = {0.001, 0.012, 0.01, 1, 10},
-       .update = {20ms, 90ms, 200ms, 20ms, 20ms},
-       .second_update = 100ms,
-       .second_step = 0.024}};
+  const std::vector<PlcTraits> plcs{{},
+                                    {.name = "light", .inertia_factor = 0.5},
+                                    {.name = "heavy", .inertia_factor = 3, .pitch_zero_deg = -3},
+                                    {.name = "slow and coarse",
+                                     .step = {0.001, 0.012, 0.01, 1, 10},
+                                     .update = {20ms, 90ms, 200ms, 20ms, 20ms},
+                                     .second_update = 100ms,
+                                     .second_step = 0.024}};
   for (const PlcTraits& plc : plcs) {
     for (const double flow_m_s : {1.0, 2.0, 2.9}) {
       for (std::size_t dead = 0; dead < dead_readings.size(); ++dead) {

@@ -77,8 +77,7 @@ class DrawnTurbine {
  public:
   explicit DrawnTurbine(Random& random)
       : plc(draw_plc(random)),
-        rig(plc, {.turbulence = one_of(random, {0.0, 0.02, 0.05, 0.1}),
-                  .seed = random.next()}),
+        rig(plc, {.turbulence = one_of(random, {0.0, 0.02, 0.05, 0.1}), .seed = random.next()}),
         flow_m_s_(random.between(1.2, 2.7)),
         swell_m_s_(std::min(one_of(random, {0.0, 0.0, 0.1, 0.2}) * flow_m_s_, 2.9 - flow_m_s_)) {
     const double smoothing_s = random.between(0.2, 3.0);

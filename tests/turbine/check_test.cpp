@@ -66,12 +66,13 @@ TEST(Check, SuggestsTheSignOrWordOrderThatFits) {
   plc.ask("set holding 3 8300 0 0 0xC000");
   EXPECT_THAT(
       check(replaced(plc.map(), "\"int16\"", "\"uint16\"")).problems,
-      ElementsAre("map.toml:10: flow is out of range: 63.436 m/s is not within -9 to 9 m/s; with "
-                  "type = \"int16\" it would be -2.1",
-                  AllOf(StartsWith("map.toml:31: torque is out of range"),
-                        HasSubstr("with word_order = \"low_first\" under [modbus] it would be 8300")),
-                  AllOf(HasSubstr("which no device means"),
-                        HasSubstr("with word_order = \"low_first\" under [modbus] it would be -2"))));
+      ElementsAre(
+          "map.toml:10: flow is out of range: 63.436 m/s is not within -9 to 9 m/s; with "
+          "type = \"int16\" it would be -2.1",
+          AllOf(StartsWith("map.toml:31: torque is out of range"),
+                HasSubstr("with word_order = \"low_first\" under [modbus] it would be 8300")),
+          AllOf(HasSubstr("which no device means"),
+                HasSubstr("with word_order = \"low_first\" under [modbus] it would be -2"))));
 }
 
 TEST(Check, NamesMissingAddressesAFaultAndAnOutputInTheWrongPlace) {
@@ -90,8 +91,8 @@ TEST(Check, NamesMissingAddressesAFaultAndAnOutputInTheWrongPlace) {
 TEST(Check, FindsAnOutputWhoseWordsAreSwappedOrMayBe) {
   Plc plc;
   plc.ask("set holding 104 0 0x42B4 0 0");
-  const std::string pitch = replaced(plc.map(), "100\ntype = \"int16\"\nscale = 0.01",
-                                     "104\ntype = \"float32\"\n#");
+  const std::string pitch =
+      replaced(plc.map(), "100\ntype = \"int16\"\nscale = 0.01", "104\ntype = \"float32\"\n#");
   EXPECT_THAT(check(pitch).problems,
               ElementsAre(HasSubstr(R"("low_first" under [modbus] it would be 90)")));
   plc.ask("set holding 104 9000 0");
@@ -101,8 +102,9 @@ TEST(Check, FindsAnOutputWhoseWordsAreSwappedOrMayBe) {
   const std::string torque = replaced(plc.map(), "101\ntype = \"uint16\"", "106\ntype = 'int32'");
   EXPECT_THAT(check(torque).problems, IsEmpty());
   plc.ask("set holding 5 0 0xC000");
-  EXPECT_THAT(check(replaced(torque, "\"float32\"", "'float32'\nword_order = 'low_first'")).problems,
-              ElementsAre(HasSubstr("torque_demand does not show its word order")));
+  EXPECT_THAT(
+      check(replaced(torque, "\"float32\"", "'float32'\nword_order = 'low_first'")).problems,
+      ElementsAre(HasSubstr("torque_demand does not show its word order")));
 }
 
 TEST(Check, FindsATrippedSwitchAndSpeedsThatDiffer) {
@@ -312,7 +314,8 @@ TEST_F(FilesDriver, ThatHangsInAReadIsNamedByTheStopRatherThanASensor) {
 
   SensorMonitor monitor{files.declared.signals};
   std::optional<SensorAlarm> alarm;
-  EXPECT_TRUE(eventually([&] { return (alarm = monitor.examine(thread.values(), {}, 1ms).alarm); }));
+  EXPECT_TRUE(
+      eventually([&] { return (alarm = monitor.examine(thread.values(), {}, 1ms).alarm); }));
   EXPECT_THAT(describe(alarm.value_or(SensorAlarm{}), files.declared.signals),
               HasSubstr("too slow to control the rotor: a read of the driver hangs"));
   remove(folder / "leak");

@@ -29,7 +29,8 @@ TEST(TurbineMap, HasTheStandardSignalsByDefault) {
 }
 
 TEST(TurbineMap, GivesTheSameCountsInAnyUnit) {
-  const SignalSet signals = parsed(replaced(library, "[ratings]", "[ratings]\npower_w = 1_000_000") + R"(
+  const SignalSet signals =
+      parsed(replaced(library, "[ratings]", "[ratings]\npower_w = 1_000_000") + R"(
     unit = "RPM"
     [[input]]
     name = " Power"
@@ -37,7 +38,7 @@ TEST(TurbineMap, GivesTheSameCountsInAnyUnit) {
     [[output]]
     name = "pitch-demand"
     unit = "rad")")
-                                .declared.signals;
+          .declared.signals;
   const InputSignal& power = signals.inputs.at(standard_input::power);
   const InputSignal& speed = signals.inputs.at(standard_input::rotor_speed);
   const OutputSignal& pitch = signals.outputs.at(standard_output::pitch_demand);
@@ -146,9 +147,8 @@ TEST(TurbineMap, RefusesASignalThatWouldBeRounded) {
     EXPECT_THAT(word("unit='kWh'\nmax=4e6\nscale=0.001"), HasSubstr("to steps of 0.01, but"));
     EXPECT_EQ(word("unit='kWh'\nmax=1e6\nscale=0.001"), "it was accepted");
   }
-  EXPECT_THAT(
-      refusal_of(library + "[[output]]\nname='w'\nunit='Pa'\nmin=0\nmax=4e9\nsafe=6"),
-      HasSubstr("`output.safe` would be written as 10"));
+  EXPECT_THAT(refusal_of(library + "[[output]]\nname='w'\nunit='Pa'\nmin=0\nmax=4e9\nsafe=6"),
+              HasSubstr("`output.safe` would be written as 10"));
 }
 
 TEST(TurbineMap, ThatRoundsAMeasurementStillServesAPlantWithAWarning) {
@@ -179,9 +179,10 @@ std::string example_without_protection() {
 }
 
 TEST(TurbineMap, ForOneSpeedIsRefusedWithAllThatThereIsToAdd) {
-  EXPECT_THAT(refusal_of(example_without_protection()),
-              testing::MatchesRegex("map.toml: a real turbine needs two speeds .*: add "
-                                    ".second_speed., .*`address`.*`step`.*; and .overspeed_switch.*"));
+  EXPECT_THAT(
+      refusal_of(example_without_protection()),
+      testing::MatchesRegex("map.toml: a real turbine needs two speeds .*: add "
+                            ".second_speed., .*`address`.*`step`.*; and .overspeed_switch.*"));
   EXPECT_THAT(refusal_of("[library]\npath = 'x.so'"),
               HasSubstr(R"([[input]] with name = "rotor_speed", `update_ms`)"));
   const std::string text = example_map();
@@ -271,7 +272,8 @@ TEST(TurbineMap, RefusesEachMistakeWithItsLine) {
       {"\"bool\"", "\"bool\"\nsafe = 2", "73: `output.safe` must be a number from 0 to 1"},
       {"address = 9", "address = 1", "75: `second_speed.address` of second_speed overlaps rotor_"},
       {"address = 10\n", "address = 9\n", "83: `overspeed_switch.address` of overspeed_switch"},
-      {"address = 10\n", "address = 10\ninverted = true", "84: `overspeed_switch.inverted` must go"},
+      {"address = 10\n", "address = 10\ninverted = true",
+       "84: `overspeed_switch.inverted` must go"},
       {"step = 0.001", "step = 0.0005", "23: `input.step` of rotor_speed is finer than its"},
       {"[second_speed]", "[[second_speed]]", "74: `second_speed` must be"},
   };

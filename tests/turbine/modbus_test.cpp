@@ -233,7 +233,8 @@ TEST(ModbusDriver, ReadsEachSignalInItsUnit) {
   for (const ChannelRead& read : open_driver(parsed(plc.map()))->read()) {
     values.push_back(read.value.value_or(1e9));
   }
-  EXPECT_THAT(values, ElementsAre(DoubleEq(-2.1), 0.001, 90, -40, -2, DoubleEq(41.5), 1, 0.001, 1, 40'001));
+  EXPECT_THAT(values,
+              ElementsAre(DoubleEq(-2.1), 0.001, 90, -40, -2, DoubleEq(41.5), 1, 0.001, 1, 40'001));
   EXPECT_EQ(plc.ask("requests"), "ff030000000b ff0400140001");
 }
 

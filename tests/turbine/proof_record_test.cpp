@@ -43,7 +43,8 @@ TEST_F(AProofRecord, HoldsOnlyForItsOwnTurbineDeviceAndRegisters) {
 TEST_F(AProofRecord, OutlastsCommentsRatingsLimitsAndReleases) {
   ASSERT_TRUE(of(example_map()).record_pass());
   EXPECT_EQ(read_text_file(data / "tested-4"), "passed bcbd533fc2ea5106\n");
-  EXPECT_TRUE(of("# new\n" + replaced(example_map(), "max = 120", "max = 90\nstale_after_ms = 9000") +
+  EXPECT_TRUE(of("# new\n" +
+                 replaced(example_map(), "max = 120", "max = 90\nstale_after_ms = 9000") +
                  "power_w = 450000\n")
                   .is_passed());
 }
@@ -64,8 +65,8 @@ TEST_F(AProofRecord, OfALibraryHoldsOnlyForItsCodeAndSettings) {
 TEST_F(AProofRecord, BesideTheMapOutlivesTheDiskButNotATestThatIsBegun) {
   const ProofRecord record = of(example_map());
   ASSERT_TRUE(record.record_pass());
-  std::ofstream{config / "maps/4.tested"}
-      << "\xEF\xBB\xBF" << replaced(read_text_file(record.file()), "\n", " \r\n");
+  std::ofstream{config / "maps/4.tested"} << "\xEF\xBB\xBF"
+                                          << replaced(read_text_file(record.file()), "\n", " \r\n");
   remove(record.file());
   EXPECT_TRUE(record.is_passed());
   ASSERT_TRUE(record.record_beginning());

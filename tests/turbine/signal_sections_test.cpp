@@ -36,7 +36,10 @@ TEST(ASitesSignals, SurviveItsConfigAndChangeOnlyWithAStopOfTheArray) {
 }
 
 TEST(ASitesSignals, MustBeThoseOfTheMap) {
-  const std::string text = replaced(std::string{declared}, "input = [", "input = [{name = 'rotor_speed', update_ms = 20, filter_ms = 0, step = 0},") + R"(
+  const std::string text =
+      replaced(std::string{declared}, "input = [",
+               "input = [{name = 'rotor_speed', update_ms = 20, filter_ms = 0, step = 0},") +
+      R"(
       library.path = "a.so"
       second_speed = {update_ms = 20, filter_ms = 0, step = 0}
       ratings.pitch_bandwidth_hz = 10

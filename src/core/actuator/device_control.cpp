@@ -33,7 +33,8 @@ void DeviceControl::on_long_pause(Duration length) {
 std::optional<OutputCounts> DeviceControl::advance(Duration cycle, const Demand& demand) {
   paused_ = paused_ ? *paused_ + cycle : 0ns;
   energy_j_ += power_w_ * in_s(cycle);
-  if (const auto turning = test_ ? test_->advance(instruments_.proof_readings(), cycle) : std::nullopt) {
+  if (const auto turning =
+          test_ ? test_->advance(instruments_.proof_readings(), cycle) : std::nullopt) {
     // However the test ends, the device then stops the rotor by itself, as it does after a pause.
     handover_.on_long_pause();
     is_running_ = false;

@@ -80,8 +80,8 @@ Sensors Instruments::read(const DeviceValues& device) {
   if (inputs[flow].quality == MeasurementQuality::good) {
     good_flow_mm_s_ = std::abs(std::max(inputs[flow].counts, -INT32_MAX));
   }
-  Sensors sensors{good_flow_mm_s_.value_or(0), speed_to_act_on_urad_s(sample, signals().ratings), inputs[pitch].counts,
-                  inputs[torque].counts, inputs[power].counts};
+  Sensors sensors{good_flow_mm_s_.value_or(0), speed_to_act_on_urad_s(sample, signals().ratings),
+                  inputs[pitch].counts, inputs[torque].counts, inputs[power].counts};
   for (unsigned input = 0; input < count; ++input) {
     const bool is_good = input == flow ? good_flow_mm_s_.has_value()
                                        : inputs[input].quality == MeasurementQuality::good;

@@ -77,7 +77,8 @@ std::string reason_for(const ProofProgress& progress, const SignalSet& signals) 
       return "the device did not feather the blades and stop the rotor when overspeed_switch "
              "tripped: wire the switch so that it overrides every demand";
   }
-  return "the turbine is locked, is told to stop, or does not hear its replicas: see `tidal status`";
+  return "the turbine is locked, is told to stop, or does not hear its replicas: see `tidal "
+         "status`";
 }
 
 }  // namespace
@@ -184,7 +185,8 @@ void ProofTest::go_on() {
 
 // The blades' whole travel at the test's rate, and then time for a heavy rotor to answer.
 Duration ProofTest::longest_motion() const {
-  const double travel_s = (Ratings::feathered_deg - finest_pitch_deg) / (ratings_.pitch_rate_deg_s / 2);
+  const double travel_s =
+      (Ratings::feathered_deg - finest_pitch_deg) / (ratings_.pitch_rate_deg_s / 2);
   return 1ms * rounded(1e3 * travel_s) + 30s;
 }
 

@@ -314,8 +314,9 @@ std::optional<SensorAlarm> SensorMonitor::compare_power(const InputMeasurements&
                      rounded(std::clamp(expected_w, -2e9, 2e9))};
 }
 
-// A read that is under way has not yet been timed, and shows only in the age of the speed. An alarm here
-// ends within seconds of its cause, since a bucket of this size would take half a minute to drain.
+// A read that is under way has not yet been timed, and shows only in the age of the speed. An alarm
+// here ends within seconds of its cause, since a bucket of this size would take half a minute to
+// drain.
 std::optional<SensorAlarm> SensorMonitor::time_loop(const DeviceValues& device, Duration elapsed) {
   const InputSignal& speed = signals_.inputs[standard_input::rotor_speed];
   const Duration age = device.channels[standard_input::rotor_speed].age;
@@ -424,7 +425,7 @@ bool SensorMonitor::is_stuck(std::size_t input, const InputMeasurements& all,
       std::exchange(history.was_stuck, false) && !may_be_parked_value(input, all);
   if (is_recalled) history.unmoved.fill(stuck_after);
   const bool is_bad = should_move(input, all, demands) || belies_parking(input, all) ||
-      (history.unmoved.is_raised() && !may_be_parked_value(input, all));
+                      (history.unmoved.is_raised() && !may_be_parked_value(input, all));
   // A slow meter may catch a swinging load at the same point each time. So the evidence against a
   // power must be unbroken, and the comparison with the torque finds the rest.
   if (input == standard_input::power && !is_bad && !history.unmoved.is_raised()) {

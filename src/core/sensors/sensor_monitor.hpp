@@ -57,8 +57,8 @@ struct SignalSample {
   Measurement second_speed;
   bool are_speeds_apart = false;
   bool has_switch_tripped = false;
-  std::bitset<max_turbine_faults> faults;  // those that the turbine reports
-  std::optional<SensorAlarm> alarm;        // a fault of the turbine's comes before any other
+  std::bitset<max_turbine_faults> faults;      // those that the turbine reports
+  std::optional<SensorAlarm> alarm;            // a fault of the turbine's comes before any other
   std::optional<SensorAlarm> unexcused_alarm;  // the first that an unplugged speed does not explain
 };
 

@@ -81,7 +81,7 @@ struct SignalSet {
   Ratings ratings{};
 
   // These two protect the rotor. Only the turbine's side knows them, so they are in no catalog.
-  InputSignal second_speed{{std::string{second_speed_name}}};  // its counts are microradians a second
+  InputSignal second_speed{{std::string{second_speed_name}}};         // counted as rotor_speed is
   TurbineFault overspeed_switch{std::string{overspeed_switch_name}};  // zero means tripped
 
   // A driver reads the inputs, the faults, and then those two. Each of them is a *channel*.

@@ -99,10 +99,10 @@ class DriverThread {
   ScanWatch scans_;
   DeviceProblem read_problem_;
   DeviceProblem write_problem_;
-  Instant asked_at_;  // when the request in progress began
+  Instant asked_at_;                     // when the request in progress began
   std::bitset<max_channels + 1> given_;  // in this poll
-  Duration slowest_reply_{};                                       // in this poll
-  Duration writing_{};       // in this poll
+  Duration slowest_reply_{};             // in this poll
+  Duration writing_{};                   // in this poll
   RequestSchedule schedule_{timing_.demand_lifetime};
   BackOff reading_{signals_.stale_after(standard_input::rotor_speed) + least_patience};
   BackOff making_safe_ = reading_;

@@ -13,8 +13,8 @@ constexpr Duration longest_wake = 500us;
 }  // namespace
 
 DeviceTurbine::DeviceTurbine(const SignalSet& signals, DriverThread& device, Duration boot,
-                             TripleBuffer<DeviceReport>& reports, const ProofOrders& orders, StopReason stopped_for,
-                             const StuckValues& stuck)
+                             TripleBuffer<DeviceReport>& reports, const ProofOrders& orders,
+                             StopReason stopped_for, const StuckValues& stuck)
     : device_(device),
       reports_(reports),
       orders_(orders),

@@ -33,8 +33,8 @@ class DeviceTurbine {
  public:
   // `device`, `reports` and `orders` must outlive it.
   DeviceTurbine(const SignalSet& signals, DriverThread& device, Duration boot,
-                TripleBuffer<DeviceReport>& reports, const ProofOrders& orders, StopReason stopped_for = {},
-                const StuckValues& stuck = {});
+                TripleBuffer<DeviceReport>& reports, const ProofOrders& orders,
+                StopReason stopped_for = {}, const StuckValues& stuck = {});
 
   // False until the device has given every signal, or has had `boot` to do so. Signals that are
   // missing would latch a stop.

@@ -51,8 +51,7 @@ std::unique_ptr<Driver> driver_in_service(TurbineId turbine, const TurbineMap& m
 // The driver of one turbine, and what the log and the disk have been told about it.
 class LoggedDevice {
  public:
-  LoggedDevice(TurbineId turbine, const TurbineMap& map, Duration cycle,
-               const os::PlantArgs& args)
+  LoggedDevice(TurbineId turbine, const TurbineMap& map, Duration cycle, const os::PlantArgs& args)
       : map_(map),
         stuck_file_(args.data_folder, turbine, map.declared.signals),
         record_(args.data_folder, args.config_folder, turbine, map),

@@ -131,8 +131,9 @@ void Commissioning::report_loop(CommissioningReport& report) const {
   const InputSignal& speed = signals_.inputs[standard_input::rotor_speed];
   const Duration loop = loop_contract::loop_time(speed, read, write);
   const double most_ms = in_ms(loop_contract::longest_loop);
-  report.table += fmt::format("The loop takes {:g} ms{}, and may take {:g}.\n", std::ceil(in_ms(loop)),
-                              to_write == 0 ? " and two writes" : "", most_ms);
+  report.table +=
+      fmt::format("The loop takes {:g} ms{}, and may take {:g}.\n", std::ceil(in_ms(loop)),
+                  to_write == 0 ? " and two writes" : "", most_ms);
   if (loop <= loop_contract::longest_loop) return;
   report.problems.push_back(located(
       {}, fmt::format("the device is too slow: the speed's update and filter of {:g} ms, two reads "
@@ -184,8 +185,8 @@ std::string Commissioning::problem_with(std::size_t channel, const ChannelRead& 
 
 std::string Commissioning::problem_with_input(std::size_t channel, double value) const {
   const InputSignal& signal = *signals_.input_at(channel);
-  const std::string hints = hints_from(driver_.other_decodings(channel), signal,
-                                       map_.declared.channel_sections[channel]);
+  const std::string hints =
+      hints_from(driver_.other_decodings(channel), signal, map_.declared.channel_sections[channel]);
   return problem_with_value(signal, value, hints, "; check its unit and scale");
 }
 
@@ -203,7 +204,8 @@ std::string Commissioning::problem_with_output(std::size_t output, double value)
     return std::ranges::any_of(sections, has_own_word_order);
   };
   if (!problem.empty() || !hides_its_order || has_own_word_order(section) ||
-      !(any_has_own(map_.declared.channel_sections) || any_has_own(map_.declared.output_sections))) {
+      !(any_has_own(map_.declared.channel_sections) ||
+        any_has_own(map_.declared.output_sections))) {
     return problem;
   }
   return "does not show its word order, and another signal has its own: move that `word_order` "
@@ -316,7 +318,8 @@ void Commissioning::report_outputs(CommissioningReport& report) {
                   section ? "" : "heartbeat_address"));
     } else if (index < outputs) {
       const std::string problem = problem_with_output(index, *read.value);
-      if (!problem.empty()) report.problems.push_back(located(section, signal.name + " " + problem));
+      if (!problem.empty())
+        report.problems.push_back(located(section, signal.name + " " + problem));
     }
   }
 }

@@ -179,8 +179,9 @@ void read_protection(TomlTable& root, SignalDeclarations& declared, Duration pol
 
   TomlTable overspeed = root.table(overspeed_switch_name);
   if (overspeed.has("inverted")) {
-    overspeed.refuse("inverted",
-                     "must go: wire the switch to read 0 once it has tripped, as a broken wire does");
+    overspeed.refuse(
+        "inverted",
+        "must go: wire the switch to read 0 once it has tripped, as a broken wire does");
   }
   read_fault(overspeed, signals.overspeed_switch, poll);
   declared.channel_sections.insert(declared.channel_sections.end(), {second, overspeed});

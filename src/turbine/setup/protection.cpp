@@ -84,10 +84,10 @@ void read_speed_keys(TomlTable& section, InputSignal& speed, const Ratings& rati
                                                        : loop_contract::coarsest_first_step;
   const auto coarsest_counts = static_cast<std::int32_t>(std::ceil(share * ratings.speed_urad_s));
   if (speed.to_counts(speed.step) <= coarsest_counts) return;
-  section.refuse("step", fmt::format("of {} must be at most {:g}% of the rated speed, or {:.3g} "
-                                     "{}: have the device give it in finer steps",
-                                     speed.name, 100 * share, speed.from_counts(coarsest_counts),
-                                     speed.unit));
+  section.refuse(
+      "step", fmt::format("of {} must be at most {:g}% of the rated speed, or {:.3g} "
+                          "{}: have the device give it in finer steps",
+                          speed.name, 100 * share, speed.from_counts(coarsest_counts), speed.unit));
 }
 
 }  // namespace tidal

@@ -70,7 +70,8 @@ TurbineMap parse_turbine_map(std::string_view text, const std::filesystem::path&
   TomlTable root = TomlTable::parse(text, file.string());
   const bool is_modbus = root.has("modbus");
   const bool is_library = root.has("library");
-  for (const char* key : {"ratings", "input", "output", "fault", "second_speed", "overspeed_switch"}) {
+  for (const char* key :
+       {"ratings", "input", "output", "fault", "second_speed", "overspeed_switch"}) {
     root.has(key);
   }
   root.refuse_other_keys();
