@@ -47,12 +47,13 @@ TEST(ManySignals, LetAReplicaCatchUpOnTwoSecondsInTimeToReplaceAnother) {
 }
 
 TEST(ManySignals, StopTheTurbineForABrokenSensorAndNameTheRule) {
-  for (const auto& [fault, rule] :
-       {std::pair{"stuck", "stuck"}, {"stale", "stale"}, {"out_of_range", "out of range"}}) {
+  for (const auto& [fault, reason] : {std::pair{"stuck", "and second_speed disagree"},
+                                      {"stale", "is stale"},
+                                      {"out_of_range", "is out of range"}}) {
     const auto run = play(with_many_signals(scenario_with(
         fmt::format(R"({{at_s = 0.5, do = "sensor", target = "turbine:0", fault = "{}"}})", fault),
         {.duration_s = 8, .setpoints_per_s = 1})));
-    EXPECT_THAT(reasons_in(run), testing::ElementsAre(fmt::format("rotor_speed is {}", rule)));
+    EXPECT_THAT(reasons_in(run), testing::ElementsAre(fmt::format("rotor_speed {}", reason)));
   }
 }
 
