@@ -115,7 +115,6 @@ class DeviceRig {
   Rotor rotor{traits_.true_ratings()};
   DeviceControl control{signals()};
   Setpoints setpoints;
-  Format format = newest_format;
   double flow_factor = 1;
   bool is_link_down = false;
   std::array<std::function<double(double)>, 5> faults;  // from the last reading to the next
@@ -161,7 +160,6 @@ class DeviceRig {
     actuator_.check_overspeed(control.speed_rad_s(), cycle_, log_);
     actuator_.open(cycle_, true, log_);
     LawInput input{control.sensors(), setpoints, latch().is_set(), cycle, traits_.ratings};
-    input.format = format;
     if (std::exchange(is_switching_, false)) input.handover = commanded_;
     commanded_ = law_(memory_, input);
     actuator_.check_sensors(control.instruments().alarm(), cycle_, log_);
