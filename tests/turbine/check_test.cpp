@@ -634,7 +634,7 @@ TEST(TurbineProgram, ExitsByWhatTheCheckFound) {
     patient = replaced(patient, quoted, fmt::format("{}\nstale_after_ms = 60000", quoted));
   }
   for (const std::string table : {"[second_speed]", "[overspeed_switch]"}) {
-    patient = replaced(patient, table, table + "\nstale_after_ms = 60000");
+    patient = replaced(patient, table, fmt::format("{}\nstale_after_ms = 60000", table));
   }
   EXPECT_THAT(run_check("\xEF\xBB\xBF" + patient),
               AllOf(StartsWith("0 KIND"), HasSubstr("41.5 degC"), HasSubstr("No problem found")));

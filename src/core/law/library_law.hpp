@@ -1,4 +1,4 @@
-// A DISCON library as a turbine's law. Such a library only regulates: it does not start, stop,
+// A DISCON library as a turbine's law. Such a library regulates, but does not start, park,
 // brake or curtail a turbine. So the shipped law runs beside it, and has the last word:
 //
 //   not generating   the shipped law commands alone
@@ -29,7 +29,7 @@ class LibraryLaw final : public RunningLaw {
   LibraryLaw(Discon& library, Duration cycle, Duration longest_run = longest_library_run)
       : library_(&library), cycle_(cycle), longest_run_(longest_run) {}
 
-  LawStep step(const LawInput& input) override;
+  LawStep step(const LawInput& given) override;
   [[nodiscard]] Hash digest() const override;
   [[nodiscard]] Bytes checkpoint(std::span<std::byte> room) const override;
   [[nodiscard]] bool restore(Bytes checkpoint) override;
