@@ -1078,6 +1078,11 @@ TEST_F(EnergyOnDisk, AWallClockThatStepsBackLosesNoEnergy) {
 
 class EnergyReport : public Site {
  protected:
+  // Threads decide how long the start took. This puts every test midway between two readings.
+  EnergyReport() {
+    pass(ScriptedArray{}.now + ScriptedArray::warm_up + 50ms - machines[0].array.now);
+  }
+
   void produce_for(Duration span) {
     for (; span > 0s; span -= 10ms) {
       for (TurbineId id = 0; id < turbines.size(); ++id) {
@@ -1151,6 +1156,7 @@ TEST_F(EnergyReport, AgreesWithTheMetersAcrossAGatewaysCrash) {
   produce_for(10s);
   start(0);
   produce_for(5s);
+  pass(100ms);  // until each has read the meters' last values
   const Json restarted = report(0);
   const Json steady = report(1);
   EXPECT_THAT(restarted["energy_kwh"].get<double>() / meters_kwh(), DoubleNear(1, 0.005));
@@ -1278,6 +1284,7 @@ TEST_F(EnergyReport, OutlivesDisksThatAreReplacedInTurnAsSoonAsEachIsCurrent) {
     leap(10min);
     produce_for(5s);
   }
+  pass(100ms);  // until each has read the meters' last values
   const std::string old_day =
       "day=" +
       CalendarPeriod{CalendarUnit::day, start_of_period(machines[0].loop.utc() - 40 * 24h, one_day)}
@@ -1381,7 +1388,7 @@ TEST_F(EnergyReport, AWallClockThatIsWrongAtTheOnlyRunningGatewayMovesNoTime) {
   double observed_s = 0;
   const Json times = report(0)["time_s"];
   for (const double each : times) observed_s += each;
-  EXPECT_GE(observed_s, 2 * 144);
+  EXPECT_GE(std::lround(1e3 * observed_s), 2 * 144'000);
 }
 
 TEST_F(EnergyReport, ComesBackFromABackupWhateverTheClockSays) {
