@@ -31,6 +31,11 @@ injected fault, usually of `scenarios/calm.toml`.
 - [format-11](format-11.md): what the unit, the turbine and the gateways keep for each other when disks come back old
 - [placement](placement.md): which replica runs where
 - [growth](growth.md): adding and retiring turbines and hosts, with as few moves as will do
+- [planned-stop](planned-stop.md): leaving formats 12 and 13 behind by one stop, and what went with them
+- [silence-is-no-vouch](silence-is-no-vouch.md): why a turbine that restarts from its disk needs every gateway
+- [asking-before-the-first-command](asking-before-the-first-command.md): asking the gateways about a lost stop
+- [resumption](resumption.md): where cycles resume when the plant has lost its disk
+- [two-stops-from-old-disks](two-stops-from-old-disks.md): two needless stops from old copies of a latch
 
 **Around it**
 - [control-law](control-law.md): a law that never stops a healthy turbine
@@ -62,6 +67,20 @@ injected fault, usually of `scenarios/calm.toml`.
 - [gateway-cost](gateway-cost.md): where the gateways' CPU goes, and a farm's curtailment in half the time
 - [waits](waits.md): what users wait for, and what grew faster than its work
 - [names-and-layout](names-and-layout.md): the literature's words, a replica in roles, and proof that nothing changed
+- [initialized-disks](initialized-disks.md): no service starts on a folder that nobody initialized
+- [witness-handover](witness-handover.md): an empty gateway starts as a copy of another
+- [energy-by-identity](energy-by-identity.md): energy records matched by run and cycle, and three ideas that a random test refuted
+- [matching-by-identity](matching-by-identity.md): the same for alarms, audit entries and stops
+- [longer-recordings](longer-recordings.md): a recording that holds its cause
+- [passwords-and-tokens](passwords-and-tokens.md): a new or doubtful password ends all that the old one gave
+- [silent-gateways](silent-gateways.md): a restarted gateway vouches for no silent one
+- [plain-orders](plain-orders.md): dating an order by its connection, and keys at gateways that are cut apart
+- [two-speeds](two-speeds.md): two speeds, in place of a guess about one
+- [proof-test](proof-test.md): showing that the two speeds are independent
+- [pitch-loop](pitch-loop.md): a pitch loop for drives that lag
+- [export-headroom](export-headroom.md): room under the export limit for waves
+- [a-librarys-stop](a-librarys-stop.md): a library's own shutdown, and its records
+- [silent-and-refusing-devices](silent-and-refusing-devices.md): devices that are silent, or refuse the safe state
 
 **The evidence**
 - [baseline](baseline.md): the first version that did the main job
@@ -141,3 +160,6 @@ injected fault, usually of `scenarios/calm.toml`.
 - [evacuation](evacuation.md): three replicas through planned work, and what the simulator's tests found in the new cycle
 - [short-manual](short-manual.md): what left the manual, its links in the package, and one version for a package
 - [handover](handover.md): when a gateway's disk may go
+- [openfast-loop](openfast-loop.md): lockstep with OpenFAST, and ROSCO's hunting
+- [simulated-gateways](simulated-gateways.md): whole gateways in the simulator
+- [simulated-overload](simulated-overload.md): overload in the simulator

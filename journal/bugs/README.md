@@ -4,41 +4,24 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-81 are open. Of those, 1 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+45 are open. Of those, 4 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
-## Open: tried, and not fixed in full (74)
+## Open: tried, and not fixed in full (38)
 
 **Starting, moving and maintaining**
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3, LISTED-38](noise-3.md))
 
 **Found since the audit**
-- A flow meter that recovers from reading low leaves a sound turbine starved or stopped ([BLADE-1](blade-1.md))
-- Blades that need more pitch than the model's cost a sound turbine up to a third of its power ([BLADE-2](blade-2.md))
-- Under a low power limit, a speed that reads 30% low no longer stops the turbine ([BLADE-4](blade-4.md))
 - A gateway that saw a stop only during an outage later holds or switches off turbines that lost nothing ([CUTS-2](cuts-2.md))
-- Reads starve the heartbeat, and the status says that all is well ([DEVICE-12](device-12.md))
-- Beside a gateway of 3bddfc9d, a gateway is not current while the plant is off ([DISKS-8](disks-8.md))
-- A slow clock at the other gateway ends a sound token, though both gateways were never down together ([DOCK-1](dock-1.md))
-- A gateway that has heard no host since its start gives up the last copy of a lock ([DOCK-2](dock-2.md))
-- A turbine trips 5 s after its speed reading has come right ([DRAWS-4](draws-4.md))
-- A sound speed that is measured every 500 ms can be blamed for jumping ([DROP-1](drop-1.md))
-- A clock that was once ahead brings expired sessions and tokens back at every restart ([DURABLE-1](durable-1.md))
-- A session or token that is `saved` at a gateway whose clock is behind is refused at the sound one ([DURABLE-4](durable-4.md))
-- A driver of the last release is given no default of 90° in the safe state ([FEATHER-1](feather-1.md))
-- Disks that are mounted after their services have started are overwritten ([FIELD-12](field-12.md))
 - A gateway's very old disk can hold a turbine that has lost nothing ([HOLD-4, LISTED-41](hold-4.md))
-- With a full temporary folder, one library driver keeps all of a plant's turbines down after a crash ([KEEL-5](keel-5.md))
 - A returning gateway switches a turbine off for a trip that was dealt with ([LATCH-4](latch-4.md))
 - Cycle numbers repeat if the plant loses its disk and the replicas' are empty or old ([LISTED-13](listed-13.md))
 - Synchronized clocks may be further apart than a slot ([LISTED-15](listed-15.md))
-- Energy is misdated or lost under wrong clocks, and is in no backup ([LISTED-16](listed-16.md))
-- A library is blanked every nine hours, even at full load ([LISTED-17](listed-17.md))
 - If the turbine's, the unit's and all gateways' disks go back together, locks and stops vanish unnoticed ([LISTED-19](listed-19.md))
-- A gateway that has lost its peers honours revoked accounts and tokens without a time limit ([LISTED-21](listed-21.md))
 - Behind a proxy or the OPC UA bridge, anyone can lock operators out ([LISTED-24](listed-24.md))
+- Some access cannot be taken back ([LISTED-25](listed-25.md), no test yet)
 - Four safeguards are missing: random addresses, a sealed webhook secret, signed probes and Modbus logins ([LISTED-26](listed-26.md))
 - A large array may never start ([LISTED-28](listed-28.md))
-- Two equally damaged replicas outvote the sound one ([LISTED-3](listed-3.md))
 - A unit waits for an engineer if a staying replica dies as the turbine restarts in mid-move ([LISTED-33](listed-33.md))
 - A gateway's overload feeds itself ([LISTED-34](listed-34.md))
 - One bad map or crashing driver stops a whole plant ([LISTED-35](listed-35.md))
@@ -59,45 +42,26 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - Old disks can drop a lock that was never `saved`, and a seventh holder displaces the oldest ([LISTED-66](listed-66.md))
 - The documents disagree with each other ([LISTED-68](listed-68.md))
 - Orders that are saved after a start was forced during a move can be lost ([LISTED-7](listed-7.md))
-- A keyed order can apply twice ([LISTED-8](listed-8.md))
-- A meter that goes back to under half of its reading is counted again from zero ([LOGBOOK-4](logbook-4.md))
-- A backup that 3bddfc9d restored outranks a later backup, so the old password holds ([MENDED-13](mended-13.md))
-- A blackout that brings units together again misdates their last stops by an hour ([MOOR-2](moor-2.md))
-- Turbines that give 8% less than the law assumes stay that far under the export limit ([OFFICE-2](office-2.md))
-- A gateway that has the last copy of a saved lock may give up its disk ([QUAY-4](quay-4.md))
-- A gateway whose clock is behind is `current` without the newer energy records ([QUAY-6](quay-6.md))
-- A power meter that reads 20% high gets the speed blamed ([RATIO-1](ratio-1.md))
-- A speed that fails to just above rest lets the rotor run away ([READINGS-6](readings-6.md))
-- A restraint of a sound rotor exceeds its power limit ([RESTRAINT-1](restraint-1.md))
-- One wild pitch reading turns the blades towards fine, and the power far past its limit ([RIG-1](rig-1.md))
 - With 400 turbines under ROSCO, one 32-core machine breaks P4 and P7 ([ROSCO-1, LISTED-39](rosco-1.md))
 - Short stalls of the machine grow into safe stops ([SCALE-2](scale-2.md))
 - Near capacity, pauses of 50 ms latch turbines ([SCALE-3](scale-3.md))
 - Orders fail on a path that silently drops large datagrams ([SCALE-4](scale-4.md))
 - Lanes that share a full core leave Linux less time than it demands ([SHED-2](shed-2.md))
-- With a slow speed sensor, a sound turbine swings to twice its limit for as long as it runs ([SPAR-1](spar-1.md))
-- A pitch that reads 1.2° low keeps the blades from turning to feather, and the turbine trips on overspeed ([SPAR-3](spar-3.md))
-- Blades that stall get a sound speed blamed under a low speed limit ([STALL-1](stall-1.md))
-- After a total loss, a restore undoes an acknowledgement and a shelving that were saved since ([STORED-5](stored-5.md))
-- With units an hour apart, the trail gives an audited order an unknown author ([TALLY-3](tally-3.md))
 - 400 turbines under ROSCO, which 3bddfc9d nearly carried, now stop without any fault ([TOLL-1](toll-1.md))
-- A gateway that knows it is behind honours a revoked token ([TRACED-4](traced-4.md))
-- An old plant disk lifts a trip that latched before the run's first pair ([UNIT-1](unit-1.md))
 - Five promises are weaker than in 793f886a, and are neither restored nor accepted ([WEAKER-1](weaker-1.md))
-- An order that was given up undoes a later limit when a link heals ([WITNESS-2](witness-2.md))
 
 ## Open: not reached (7)
 
 **Found since the audit**
-- Gateways whose clocks are both behind give up their disks with the newer energy records ([DOCK-5](dock-5.md))
-- A restore counts the meter of a plant's old disk a second time ([DOCK-6](dock-6.md))
-- Some access cannot be taken back ([LISTED-25](listed-25.md))
 - After forced starts, a unit can stay blocked as `disks_disagree` ([LISTED-27](listed-27.md))
 - Hosts that lose each other stop turbines that all still reach ([LISTED-42](listed-42.md))
+- On a link that is half used, 25 lost datagrams latch every turbine ([PRESS-1](press-1.md), no test yet)
+- A host that catches up fills a station's link, and latches all its turbines ([PRESS-2](press-2.md), no test yet)
 - After three steps of a rotation without a reload, the manual's remedy fails ([QUAY-5](quay-5.md))
+- A host's return costs cycles on busy cores, where its absence cost none ([SEED-6](seed-6.md))
 - After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
 
-## Fixed (850)
+## Fixed (918)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -272,7 +236,10 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - `tidal locks` and the console give a removed lock's reason with no caveat ([ANSWERS-5](answers-5.md))
 - `tidal restart --all` always expires on a slow link to the gateways ([ANSWERS-6](answers-6.md))
 - A device that drops only a poll's last request does not get its safe values again ([AWAY-1](away-1.md))
+- A flow meter that recovers from reading low leaves a sound turbine starved or stopped ([BLADE-1](blade-1.md))
+- Blades that need more pitch than the model's cost a sound turbine up to a third of its power ([BLADE-2](blade-2.md))
 - A flow meter that averages costs a sound turbine up to a quarter of its power in swell ([BLADE-3](blade-3.md))
+- Under a low power limit, a speed that reads 30% low no longer stops the turbine ([BLADE-4](blade-4.md))
 - A frozen speed overspeeds a rotor with unlike blades when it is curtailed ([BLADE-5](blade-5.md))
 - A speed reading that was too high stops its turbine for good once it has come right ([BLADE-6](blade-6.md))
 - A gateway read past two arrays in the drain of an unused or unknown host ([BOUNDS-1](bounds-1.md))
@@ -338,6 +305,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A broken speed wire passed for good, and a lock braked the rotor at speed ([DEVICE-1](device-1.md))
 - An old demand to run can reach a locked turbine ([DEVICE-10](device-10.md))
 - A 32-bit word was rounded to tens ([DEVICE-11](device-11.md))
+- Reads starve the heartbeat, and the status says that all is well ([DEVICE-12](device-12.md))
 - `tidal grow` fails for every real turbine, and blames sound replicas ([DEVICE-13, MOVES-8](device-13.md))
 - A turbine whose PLC died at speed cannot be retired ([DEVICE-14](device-14.md))
 - A torque limit in the map gets a healthy sensor blamed ([DEVICE-15](device-15.md))
@@ -359,22 +327,38 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A gateway stays current after it has set its energy records aside ([DISKS-5](disks-5.md))
 - Beside a gateway of 3bddfc9d, a gateway leaves without handing over its energy ([DISKS-6](disks-6.md))
 - A witness whose disk hangs shows as sound ([DISKS-7](disks-7.md))
+- Beside a gateway of 3bddfc9d, a gateway is not current while the plant is off ([DISKS-8](disks-8.md))
 - A failed energy log is reported nowhere ([DISKS-9](disks-9.md))
+- A slow clock at the other gateway ends a sound token, though both gateways were never down together ([DOCK-1](dock-1.md))
+- A gateway that has heard no host since its start gives up the last copy of a lock ([DOCK-2](dock-2.md))
 - After a restore onto a rebuilt site, new disks lose the energy that followed the rebuild ([DOCK-3](dock-3.md))
 - A library that opens `.//name` is told that there is no such file, and runs with other settings ([DOCK-4](dock-4.md))
+- Gateways whose clocks are both behind give up their disks with the newer energy records ([DOCK-5](dock-5.md))
+- A restore counts the meter of a plant's old disk a second time ([DOCK-6](dock-6.md))
 - A spare is given a replica whose host has just come back ([DRAWS-1](draws-1.md))
 - The checker blames a unit that is rightly blocked just after its plant's restart ([DRAWS-2](draws-2.md))
 - The checker calls a restart's new stop needless while a rotor with a bad speed is still slowing down ([DRAWS-3](draws-3.md))
+- A turbine trips 5 s after its speed reading has come right ([DRAWS-4](draws-4.md))
+- A pitch drive that lags loses most of its speed, and the rotor overspeeds ([DRIVE-1](drive-1.md))
+- The shipped law swings the blades for ever in steady flow, with any drive that lags ([DRIVE-2](drive-2.md))
+- An uprating silently does nothing ([DRIVE-3](drive-3.md))
+- `tidal check` reports false breaches after a change of the ratings ([DRIVE-4](drive-4.md))
+- A stop's recording misses its cause ([DRIVE-5](drive-5.md))
+- A sound speed that is measured every 500 ms can be blamed for jumping ([DROP-1](drop-1.md))
+- A clock that was once ahead brings expired sessions and tokens back at every restart ([DURABLE-1](durable-1.md))
 - A power cut after a saved rollout empties the library on every machine, and latches every turbine ([DURABLE-2](durable-2.md))
 - A power cut undoes a finished rotation's last step, and the dropped key works again ([DURABLE-3](durable-3.md))
+- A session or token that is `saved` at a gateway whose clock is behind is refused at the sound one ([DURABLE-4](durable-4.md))
 - A dead witness shows `"disk": "ok"` and no alarm, and then holds the whole farm ([DURABLE-5](durable-5.md))
 - If rebuilt gateways' clocks were behind, a restore brings back an old password ([DURABLE-6](durable-6.md))
 - A gateway that missed an export limit on old disks shows the higher one before it ([EXPORT-1](export-1.md))
 - Two export limits in one hold keep turbines held, though no disk has gone back ([EXPORT-2](export-2.md))
 - A gateway that is still reading its ledger shows a lost export limit as off ([EXPORT-3](export-3.md))
+- A driver of the last release is given no default of 90° in the safe state ([FEATHER-1](feather-1.md))
 - Stores that cannot be read count as empty, and are then overwritten ([FIELD-1](field-1.md))
 - A map with an IPv6 device passes its checks, but the packaged service cannot reach it ([FIELD-10](field-10.md))
 - A library that is marked for an executable stack is refused, with the wrong cause ([FIELD-11](field-11.md))
+- Disks that are mounted after their services have started are overwritten ([FIELD-12](field-12.md))
 - A site that boots with one of its two networks down holds every turbine ([FIELD-2](field-2.md))
 - Two services on one machine race to convert its data, and one stays down ([FIELD-3](field-3.md))
 - An orderly stop during a short disk stall throws away the plant's proofs ([FIELD-4](field-4.md))
@@ -403,6 +387,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - After a stop for a halved speed reading, a restart runs the rotor at twice its rated speed ([KEEL-2](keel-2.md))
 - An unanswered request for a slow signal keeps later inputs from being read, and latches the turbine ([KEEL-3](keel-3.md))
 - A spare that restarts in the middle of a move can leave the other replicas behind for good ([KEEL-4](keel-4.md))
+- With a full temporary folder, one library driver keeps all of a plant's turbines down after a crash ([KEEL-5](keel-5.md))
 - A switch of law that was made is answered as not made, and a sound replica is blamed ([KEEL-6](keel-6.md))
 - A large I/O station leaves votes unread ([LANES-1](lanes-1.md))
 - A flood on one of two networks stops turbines ([LANES-2](lanes-2.md))
@@ -431,12 +416,16 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - After two histories, a confirmation could keep the earlier law or parameter ([LISTED-11](listed-11.md))
 - At horizon 3 a deputy carries out an order that the unit then drops, or takes again ([LISTED-12](listed-12.md))
 - `restore --ledgers` exits with 0 with one copy, if a gateway is down ([LISTED-14](listed-14.md))
+- Energy is misdated or lost under wrong clocks, and is in no backup ([LISTED-16](listed-16.md))
+- A library is blanked every nine hours, even at full load ([LISTED-17](listed-17.md))
 - Four small wrong answers about spares, the webhook, unlocks and drains ([LISTED-18](listed-18.md))
 - `restart --unproven` lifted a trip that only another gateway had seen ([LISTED-2](listed-2.md))
 - While it starts, a library may read any file that its user can ([LISTED-20](listed-20.md))
+- A gateway that has lost its peers honours revoked accounts and tokens without a time limit ([LISTED-21](listed-21.md))
 - A power cut and damage to the log's tail undo a revocation at a lone gateway ([LISTED-22](listed-22.md))
 - Replayed or junk datagrams cost cycles, with no key ([LISTED-23](listed-23.md))
 - A process that hangs before its first answer is never killed ([LISTED-29](listed-29.md))
+- Two equally damaged replicas outvote the sound one ([LISTED-3](listed-3.md))
 - A replica that spins while its mailbox says asleep holds its core ([LISTED-30](listed-30.md))
 - A port that is taken on one network keeps the whole host out ([LISTED-31](listed-31.md))
 - A flipped bit in a library's template keeps that host's restarted replicas `joining` ([LISTED-32](listed-32.md))
@@ -456,15 +445,21 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A lock can be confirmed though the device has taken no write ([LISTED-6](listed-6.md))
 - About 20 planted bugs also switch off a newer guard ([LISTED-60](listed-60.md))
 - History and a stop's recording can be lost, and HTTP switches a law untested ([LISTED-67](listed-67.md))
+- A keyed order can apply twice ([LISTED-8](listed-8.md))
 - The Modbus driver takes another unit's reply ([LISTED-9](listed-9.md))
 - A switch of law that meets a short pause says that a replica lacks the law ([LOGBOOK-1](logbook-1.md))
 - After a gateway's restart, every gateway counts a turbine's lost energy twice ([LOGBOOK-2](logbook-2.md))
 - Energy is counted twice if cycles go back and then leap ahead within a minute ([LOGBOOK-3](logbook-3.md))
+- A meter that goes back to under half of its reading is counted again from zero ([LOGBOOK-4](logbook-4.md))
 - After a gateway's pause, `export_exceeded` clears while the farm is far over its limit ([LOGBOOK-5](logbook-5.md))
+- A device that is as slow as the manual allows swings its turbine above a power limit ([LOOP-1](loop-1.md))
+- A pitch that reads 1.1° to 2° high is called stuck in the second start ([LOOP-2](loop-2.md))
+- Waves that outrun the pitch take a farm over its export limit ([LOOP-3](loop-3.md))
 - After a restore, a safe stop's alarm can never be acknowledged ([MENDED-1](mended-1.md))
 - The last release's `tidal` cannot finish "Replace a dead host" at this build's gateways ([MENDED-10](mended-10.md))
 - A shelved flood leaves the shelf when its last turbine is restarted ([MENDED-11](mended-11.md))
 - A revoked token halts a falling export limit for five days ([MENDED-12](mended-12.md))
+- A backup that 3bddfc9d restored outranks a later backup, so the old password holds ([MENDED-13](mended-13.md))
 - Shelving a stop of a second cause ends the first cause's shelving ([MENDED-14](mended-14.md))
 - Any past stop makes a restore drop the backup's shelvings, though no cycle went back ([MENDED-2](mended-2.md))
 - One gateway's slow clock revokes a token at every gateway, for good ([MENDED-3](mended-3.md))
@@ -475,6 +470,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A drain that was ended during a rollback is back after the next upgrade, and bars other drains ([MENDED-8](mended-8.md))
 - A restore brings back a drain that had ended ([MENDED-9](mended-9.md))
 - The first units to return from a blackout lose the dates of their stops ([MOOR-1](moor-1.md))
+- A blackout that brings units together again misdates their last stops by an hour ([MOOR-2](moor-2.md))
 - A keyed order that began at a gateway which missed a cold start is taken nowhere ([MOOR-3](moor-3.md))
 - `tidal grow` starts new turbines in a farm where none is running ([MOVES-1](moves-1.md))
 - A repeated drain says that a dead spare runs the replicas ([MOVES-10](moves-10.md))
@@ -830,11 +826,22 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - On a machine that withholds CPU, a request is dated after it arrived ([NOISE-4](noise-4.md))
 - The repeat of a keyed order is answered before a slow disk has its outcome ([NOISE-5](noise-5.md))
 - With a dead flow meter, the report books lost energy by the last good flow ([OFFICE-1](office-1.md))
+- Turbines that give 8% less than the law assumes stay that far under the export limit ([OFFICE-2](office-2.md))
 - While a turbine is silent, an export order can make a falling ramp skip that turbine's whole share ([OFFICE-3](office-3.md))
 - One gateway's restart while the plant is off ends a rising export ramp ([OFFICE-4](office-4.md))
 - `tidal logout` ends the session only at a gateway that is cut off ([OFFICE-5](office-5.md))
 - With no gateway, turbines that give 3% more than the law assumes exceed the export limit ([OFFICE-6](office-6.md))
+- A shelved safe stop silences later ones ([PANEL-1](panel-1.md))
+- A slow reconnect blocks every order for several turbines until a reload ([PANEL-2](panel-2.md))
+- With two hosts stalled, the console states three things that are false ([PANEL-3](panel-3.md))
+- A host that resumes from a stall raises "running out of CPU" ([PANEL-4](panel-4.md))
+- Shelving one alarm lists closed ones as shelved ([PANEL-5](panel-5.md))
+- After a power cut, neither the alarm nor the turbine's page mentions one ([PANEL-6](panel-6.md))
+- A limit's field ignores keys, loses its value on Cancel, and keeps it for the next turbine ([PANEL-7](panel-7.md))
+- The trail hides a token's name, and shows late copies as refusals ([PANEL-8](panel-8.md))
 - Four planted bugs are no longer caught by their tests ([PLANTED-1](planted-1.md))
+- A gateway with a failing disk gives audited orders an unknown author ([PRESS-3](press-3.md))
+- An audit entry without a cycle gives a limit an unknown author ([PRESS-4](press-4.md))
 - A plant whose disk fails as it starts stays down after the disk has recovered ([PROMISES-15](promises-15.md))
 - A search of the trail misses text that has a quote or a backslash ([PROMPT-1](prompt-1.md))
 - An order that every gateway declines is reported as unanswered ([PROMPT-10](prompt-10.md))
@@ -849,17 +856,21 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A restore onto a rebuilt site exits with 0 and drops the backup's energy ([QUAY-1](quay-1.md))
 - A gateway is `current` without restored energy, which is then lost with the other's disk ([QUAY-2](quay-2.md))
 - A period in which the clocks were set back is never copied, so new disks lose it ([QUAY-3](quay-3.md))
+- A gateway that has the last copy of a saved lock may give up its disk ([QUAY-4](quay-4.md))
+- A gateway whose clock is behind is `current` without the newer energy records ([QUAY-6](quay-6.md))
 - A reboot of the plant and two hosts puts units an hour apart ([RAISE-1](raise-1.md))
 - One start on empty folders makes the gateways raise the format, and ends the rollback ([RAISE-2](raise-2.md))
 - A held turbine drops the limits beside a stop, and the answer does not say so ([RAISE-3](raise-3.md))
 - Over a path of 300 ms no law is switched, and sound replicas are blamed ([RAISE-4](raise-4.md))
 - Frequent export orders slow a ramp ([RAMP-1](ramp-1.md))
 - A gateway that is cut off together with one host raises a false `plant_lost` ([RAMP-2](ramp-2.md))
+- A power meter that reads 20% high gets the speed blamed ([RATIO-1](ratio-1.md))
 - Writes between reads made a healthy device stale ([READINGS-1](readings-1.md))
 - After a driver was deployed, a crash kept the plant down ([READINGS-2](readings-2.md))
 - A mended sensor with a small offset could never restart ([READINGS-3](readings-3.md))
 - A rotor that its PLC stopped during an outage got its sensor blamed ([READINGS-4](readings-4.md))
 - An upgrade kept down a plant with a 32-bit counter ([READINGS-5](readings-5.md))
+- A speed that fails to just above rest lets the rotor run away ([READINGS-6](readings-6.md))
 - A stall of the plant confirms a lock that the PLC refused ([READINGS-7](readings-7.md))
 - A lock was confirmed at a PLC that had been found frozen ([READINGS-8](readings-8.md))
 - A restart just after the service's moves a turbine with a frozen sensor ([READINGS-9](readings-9.md))
@@ -867,6 +878,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A gateway shows a lower revision than it has just acknowledged for a key ([RECORD-3](record-3.md))
 - `tidal set --run` undoes a stop that was saved after a gateway had the order ([RECORD-4](record-4.md))
 - A restore undoes a stop or a limit that is saved while it runs ([RESTORE-1](restore-1.md))
+- A restraint of a sound rotor exceeds its power limit ([RESTRAINT-1](restraint-1.md))
 - A stop with a limit applies twice under one id, and undoes a later run ([RETEST-1](retest-1.md))
 - One high reading of a slow speed sensor latches its turbine ([RETEST-11](retest-11.md))
 - A power that freezes with the speed stays good at a parked turbine ([RETEST-12](retest-12.md))
@@ -874,6 +886,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A spare "may be stopped" while a drained host's replicas move to it ([RETEST-14](retest-14.md))
 - An abandoned confirmation switches the law after a later one kept it ([RETEST-2](retest-2.md))
 - A host whose replicas are returning from a drain is said to be replaced ([RETURNING-1](returning-1.md))
+- One wild pitch reading turns the blades towards fine, and the power far past its limit ([RIG-1](rig-1.md))
 - With a smoothed power reading, a turbine stays far above a lowered limit at peak torque, or latches ([ROTOR-1](rotor-1.md))
 - A speed reading that halves, with a power computed from it, runs the rotor at twice its rated speed ([ROTOR-2](rotor-2.md))
 - A driver that crashes comes back as whatever library is on the disk ([ROTOR-3](rotor-3.md))
@@ -882,6 +895,8 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A slow power meter and a flow meter that reads high get a sound speed sensor called stuck ([ROTOR-6](rotor-6.md))
 - The outside audit breaks P4 with 400 turbines ([SCALE-1](scale-1.md))
 - The doctor fails beside a turbine's side of one's own, and a long trail outlasts an upgrade's wait ([SCALE-5](scale-5.md))
+- A figure without a sample reads 0, and a misspelt limit is refused only after the run ([SEED-4](seed-4.md))
+- The checker blames a survivor that was shed for not asking for the stop ([SEED-5](seed-5.md))
 - A host that is short of CPU sheds low turbines too ([SHED-1](shed-1.md))
 - A turbine that gives 3% more than the law assumes never gets a lower export limit ([SHIFT-1](shift-1.md))
 - With house load, the farm stays well under a low export limit, and shares it unevenly ([SHIFT-2](shift-2.md))
@@ -889,17 +904,30 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - Under an export limit, a turbine's start is missing from the lost energy ([SHIFT-4](shift-4.md))
 - An export limit with a very fast ramp raises `export_exceeded` for a farm that obeys it ([SHIFT-5](shift-5.md))
 - History gives the mean of an earlier span than was asked for ([SHIFT-6](shift-6.md))
+- Tidal undoes a library's own shutdown ([SHORE-1](shore-1.md))
+- The check passes a pitch demand whose words are swapped ([SHORE-2](shore-2.md))
+- Under individual pitch, blade 1's swing is added to every blade ([SHORE-3](shore-3.md))
+- A library's log overwrites its own records ([SHORE-4](shore-4.md))
+- One dead unit behind a Modbus gateway stops its sound neighbour ([SHORE-5](shore-5.md))
+- A refused safe state strands a turbine that had run well ([SHORE-6](shore-6.md))
+- `qsort` is a forbidden system call ([SHORE-7](shore-7.md))
+- One missing interface aborts the whole plant ([SHORE-8](shore-8.md))
+- Modbus cannot lift a speed limit if the ratings come from rpm ([SHORE-9](shore-9.md))
+- With a slow speed sensor, a sound turbine swings to twice its limit for as long as it runs ([SPAR-1](spar-1.md))
 - A turbine whose blades feather to 88° is never parked, and has its brake released in a storm ([SPAR-2](spar-2.md))
+- A pitch that reads 1.2° low keeps the blades from turning to feather, and the turbine trips on overspeed ([SPAR-3](spar-3.md))
 - A library that looks for a folder is told that there is none, and runs with other settings ([SPAR-4](spar-4.md))
 - `law test` passes a library that leaks once a minute ([SPAR-5](spar-5.md))
 - `law test` runs through slow or nondeterministic steps in its long run, and passes the library ([SPAR-6](spar-6.md))
 - `tidal-turbine check` refuses a driver that reads a slow input only when it is due ([SPAR-7](spar-7.md))
 - Under a library with a pitch for each blade, a failed speed sensor runs the rotor far past its trip speed ([SPAR-8](spar-8.md))
 - A driver's process that is paused just before a write is never replaced ([SPAR-9](spar-9.md))
+- Blades that stall get a sound speed blamed under a low speed limit ([STALL-1](stall-1.md))
 - Replacing the gateways' disks in turn loses the energy records ([STORED-1](stored-1.md))
 - A restore exits with 0 without a held turbine's limits, and the turbine then runs uncurtailed ([STORED-2](stored-2.md))
 - A gateway left out of the upgrade from format 10 brings back a replaced export limit ([STORED-3](stored-3.md))
 - After a total loss, a restore acknowledges an alarm that nobody has seen ([STORED-4](stored-4.md))
+- After a total loss, a restore undoes an acknowledgement and a shelving that were saved since ([STORED-5](stored-5.md))
 - After the upgrade from format 10, a gateway never gets the energy that it lacked ([STORED-6](stored-6.md))
 - A site that once rolled back from format 11 loses its export limit in the upgrade, and every turbine is held ([STORED-7](stored-7.md))
 - `tidal upgrade` says that every host runs the new build while the spare runs the old one ([STORED-8, MOVES-9](stored-8.md))
@@ -916,6 +944,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A survivor whose disk fails in a move ignores a forced start ([SURVIVOR-5](survivor-5.md))
 - A stop whose limits were left out reports the default limits as the previous ones ([TALLY-1](tally-1.md))
 - Some units leap an hour alone, and stops and events are then misdated ([TALLY-2](tally-2.md))
+- With units an hour apart, the trail gives an audited order an unknown author ([TALLY-3](tally-3.md))
 - A gateway shows a lower revision than the conflict that it has just replayed ([TALLY-4](tally-4.md))
 - After a gateway's pause, a keyed order starts before the cycle that its answer names ([TALLY-5](tally-5.md))
 - The tests' build with recorded syncs aborts its plant when that saves a stop's recording ([TALLY-6](tally-6.md))
@@ -936,6 +965,8 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - The checker takes a disk for emptied that was only corrupted ([TRACED-1](traced-1.md))
 - The checker credits a former host's decisions to the spare ([TRACED-2](traced-2.md))
 - Replacing a gateway's disk by the manual's rule loses trail entries ([TRACED-3](traced-3.md))
+- A gateway that knows it is behind honours a revoked token ([TRACED-4](traced-4.md))
+- An old plant disk lifts a trip that latched before the run's first pair ([UNIT-1](unit-1.md))
 - Cycles are commanded twice if the plant loses its disk and a host that was away boots first ([UNIT-2](unit-2.md))
 - A confirmation that had timed out started held turbines long afterwards ([UNIT-3](unit-3.md))
 - With one host dead, another's reboot blocks its units, which then take no restart or lock ([UNIT-4](unit-4.md))
@@ -955,6 +986,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A lower export limit is never written, and is called replaced ([WITNESS-1](witness-1.md))
 - A held unit takes a higher limit that comes beside a stop ([WITNESS-10, RECORD-1](witness-10.md))
 - After a raise of the export limit, one dead unit keeps another held ([WITNESS-11](witness-11.md))
+- An order that was given up undoes a later limit when a link heals ([WITNESS-2](witness-2.md))
 - A confirmation dropped all saved parameters if the present law did not use one ([WITNESS-3](witness-3.md))
 - An order to run that was given up starts a turbine when its hold ends ([WITNESS-4](witness-4.md))
 - A later export order drops the saved ramp ([WITNESS-5](witness-5.md))

@@ -26,8 +26,6 @@ struct LawInput {
   // wait for a slow ramp, so a law sheds what is above this as fast as is safe.
   std::optional<std::int32_t> export_cap_w;
   DeclaredSignals signals{};
-  // The unit's. A shipped law's results change only with that, so that two builds compute alike.
-  Format format = first_format;
 };
 
 // A law is a pure function: the same memory and input give the same bits on every host. It may use
