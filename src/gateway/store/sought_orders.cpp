@@ -157,12 +157,12 @@ void SoughtOrders::settle(std::int64_t tick) {
   });
 }
 
-std::vector<SoughtOrders::Finding> SoughtOrders::finish() {
-  std::map<Json, Finding> findings;  // by what was found
-  const auto finding_of = [&](const std::string& field, const Json& value) -> Finding& {
+std::vector<SoughtOrders::TrailFinding> SoughtOrders::finish() {
+  std::map<Json, TrailFinding> findings;  // by what was found
+  const auto finding_of = [&](const std::string& field, const Json& value) -> TrailFinding& {
     const bool is_stop = field == "run";
     const Json after{{field, value}};
-    const Finding blank{
+    const TrailFinding blank{
         {.action = is_stop ? "stop.found" : "limit.found", .after = after, .who = "(unknown)"},
         {AuditOutcome::done,
          is_stop ? "found, author unknown: the unit has saved a stop that no gateway has an entry "
@@ -180,7 +180,7 @@ std::vector<SoughtOrders::Finding> SoughtOrders::finish() {
   }
   if (export_order_) finding_of(export_field, tick_of(*export_order_).value);
   *this = {};
-  std::vector<Finding> found;
+  std::vector<TrailFinding> found;
   found.reserve(findings.size());
   for (auto& [after, finding] : findings) found.push_back(std::move(finding));
   return found;

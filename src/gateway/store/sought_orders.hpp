@@ -16,7 +16,7 @@ namespace tidal::gateway {
 
 class SoughtOrders {
  public:
-  struct Finding {
+  struct TrailFinding {
     AuditEvent event;
     AuditResult result;
   };
@@ -34,7 +34,7 @@ class SoughtOrders {
   void settle(std::int64_t tick);
 
   // Call this once the whole trail has been compared. It returns the entries that the trail lacks.
-  std::vector<Finding> finish();
+  std::vector<TrailFinding> finish();
 
  private:
   // Where an order stands among those of one turbine.

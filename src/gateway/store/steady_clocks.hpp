@@ -68,25 +68,26 @@ class SteadyClocks {
     constexpr std::int64_t implausible_ms = std::int64_t{1} << 52;
     for (const SteadyReading& told : readings) {
       if (told.ms <= -implausible_ms || told.ms >= implausible_ms) continue;
-      const Clock heard{told.ms - own_ms() - 1, told.last_running_ms};  // less 1, for the rounding
-      Clock& known = clocks_.try_emplace(told.boot, heard).first->second;
+      const KnownClock heard{told.ms - own_ms() - 1,
+                             told.last_running_ms};  // less 1, for the rounding
+      KnownClock& known = clocks_.try_emplace(told.boot, heard).first->second;
       known = {std::max(known.lead_ms, heard.lead_ms),
                std::max(known.last_running_ms, heard.last_running_ms)};
     }
   }
 
  private:
-  struct Clock {
+  struct KnownClock {
     std::int64_t lead_ms = 0;  // over the loop's clock
     std::int64_t last_running_ms = 0;
   };
 
   [[nodiscard]] std::int64_t own_ms() const { return loop_.now().time_since_epoch() / 1ms; }
-  [[nodiscard]] std::int64_t reading_of(Clock clock) const { return own_ms() + clock.lead_ms; }
+  [[nodiscard]] std::int64_t reading_of(KnownClock clock) const { return own_ms() + clock.lead_ms; }
 
   const EventLoop& loop_;
   BootId own_;
-  std::map<BootId, Clock> clocks_;
+  std::map<BootId, KnownClock> clocks_;
 };
 
 }  // namespace tidal::gateway
