@@ -206,7 +206,8 @@ def test_check(tidal, scratch, _release):
     config.write_text(config.read_text().replace("[[plant]]\n", "[[plant]]\nreal = true\n"))
     maps = site.site / "maps"
     maps.mkdir()
-    example = (ROOT / "examples/driver/files.toml").read_text().partition("[[fault]]")[0]
+    example = (ROOT / "examples/driver/files.toml").read_text()
+    example = re.sub(r"\[\[fault\]\][^[]*", "", example)  # which the site does not declare
     one_speed = re.sub(r"\[second_speed\][^[]*", "", example)
     for turbine, text, driver in (
         (1, one_speed, "libfiles.so"),
