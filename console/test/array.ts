@@ -58,11 +58,16 @@ export async function startArrayIn(folder: string, ...flags: string[]) {
   await eventually("the array to come up", () => existsSync(file));
   const access: Access = JSON.parse(readFileSync(file, "utf8"));
 
-  async function call(path: string, body?: object, gateway = 0) {
+  // A plain order on a kept connection is refused if the page has changed that value since.
+  async function call(path: string, body?: object, gateway = 0, token = access.token) {
     const response = await fetch(`${access.gateways[gateway]}/api/v1${path}`, {
       method: body ? "POST" : "GET",
       body: body && JSON.stringify(body),
-      headers: { Authorization: `Bearer ${access.token}`, "Content-Type": "application/json" },
+      headers: {
+        Authorization: `Bearer ${token}`,
+        "Content-Type": "application/json",
+        Connection: "close",
+      },
     });
     return response.json();
   }

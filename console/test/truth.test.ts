@@ -2,14 +2,10 @@
 import assert from "node:assert/strict";
 import { describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import type { Page } from "playwright-core";
 import type { Schema } from "../src/api/gateways";
 import { eventually, password } from "./array";
 import { button, cell, liveFrom, panel, setPowerLimit } from "./browser";
 import { array, loggedInPage, statusOf, turbines, useLiveArray } from "./fixture";
-
-const shot = (page: Page, name: string) =>
-  process.env.SHOTS && page.screenshot({ path: `${process.env.SHOTS}/${name}.png` });
 
 const alarms = async (show: string): Promise<Schema<"Alarm">[]> =>
   (await array.call(`/alarms?show=${show}`)).alarms;
@@ -55,14 +51,9 @@ describe("the console", () => {
   });
 
   it("names the token behind an action, and calls no late copy a refusal", async () => {
-    const post = async (path: string, body: object, token = "") => {
-      const headers = { "Content-Type": "application/json", Authorization: `Bearer ${token}` };
-      const call = { method: "POST", headers, body: JSON.stringify(body) };
-      return (await fetch(`${array.gateways[0]}/api/v1${path}`, call)).json();
-    };
-    const session = await post("/session", { name: "olga", password });
-    const { token } = await post("/tokens", { name: "scada", role: "operator" }, session.token);
-    await post("/setpoints", { turbines: [4], power_limit_w: 140_000 }, token);
+    const session = await array.call("/session", { name: "olga", password });
+    const made = await array.call("/tokens", { name: "scada", role: "operator" }, 0, session.token);
+    await array.call("/setpoints", { turbines: [4], power_limit_w: 140_000 }, 0, made.token);
 
     const page = await loggedInPage("olga", "turbine/4");
     await liveFrom(page, array.gateways[0]!);
@@ -81,7 +72,6 @@ describe("the console", () => {
     await page.evaluate("location.hash = '#/audit'");
     await page.getByText("olga, by token scada").waitFor();
     await page.getByText("passed over this copy").first().waitFor();
-    await shot(page, "audit");
     assert.equal(await page.getByText(/^Refused/).count(), 0);
   });
 
@@ -113,15 +103,12 @@ describe("the console", () => {
     await page.getByText("Turbine 1: safe stop").waitFor();
     await page.getByText("as after a power cut").waitFor();
     await button(page, "Silence").waitFor();
-    await shot(page, "alarms");
 
     await page.evaluate("location.hash = '#/turbine/1'");
     await panel(page, "Setpoints").getByText("as after a power cut").waitFor();
-    await shot(page, "turbine");
     await page.getByRole("link", { name: "Recording" }).first().click();
     await page.getByText("Whole stop").click();
-    if (process.env.SHOTS) await sleep(15000);
-    await shot(page, "stop");
+    await page.getByText("−10 s").waitFor();
     await restartAll();
   });
 
@@ -131,7 +118,6 @@ describe("the console", () => {
     array.signal("STOP", "seat [01]");
     await panel(page, "Export limit").getByText("Unknown").waitFor();
     await sleep(3000);
-    await shot(page, "array");
     const text = await page.locator("main").innerText();
     assert.doesNotMatch(text, /set it again|limit 0\.0 MW|run on two replicas/);
     assert.match(text, /lost too many replicas/);

@@ -40,6 +40,8 @@ const values_shown = 4;
 function describeField([name, value]: [string, unknown]): string {
   if (name === "host" && typeof value === "number") return `host: ${hostName(value)}`;
   if (name === "turbine" && typeof value === "number") return `turbine: ${turbineName(value)}`;
+  if (name === "expires_utc_ms" && typeof value === "number")
+    return `expires: ${dateAndTime(value)}`;
   return `${withNames(name.replace("on_host_", "on host "))}: ${describe(value)}`;
 }
 
