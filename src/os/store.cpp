@@ -221,9 +221,9 @@ bool DiskFile::read(std::size_t offset, std::span<std::byte> bytes) {
   std::ranges::fill(bytes, std::byte{});
   if (!file_.is_open()) {
     if (struct stat name{}; ::lstat(path_.c_str(), &name) != 0) {
+      if (errno != ENOENT && errno != ENOTDIR) return false;
       const std::filesystem::path folder = path_.parent_path();
-      return errno == ENOENT &&
-             (::access(folder.c_str(), F_OK) == 0 || is_initialized(folder.parent_path()));
+      return ::access(folder.c_str(), F_OK) == 0 || is_initialized(folder.parent_path());
     }
     file_ = Descriptor{::open(path_.c_str(), O_RDONLY | O_CLOEXEC)};
     if (!file_.is_open()) return false;

@@ -48,6 +48,7 @@ void expect_refusal(const OldData& data) {
 
 TEST(NewerData, InOneStoreLeavesTheWholeMachineUntouched) {
   const OldData data{11, {"gateway-0", "plant-0", replica}};
+  create_directory(data / "turbine-5-seat-0");
   os::DiskFile file{data / "turbine-5-seat-0/store", os::Store::file_bytes(1)};
   os::Store store{file, 1};
   ASSERT_TRUE(store.write(std::array{std::byte{7}}, newer_format) && store.sync());

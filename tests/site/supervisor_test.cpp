@@ -14,6 +14,7 @@
 #include "os/scratch_folder.hpp"
 #include "site/supervisor/child_monitor.hpp"
 #include "site/supervisor/core_plan.hpp"
+#include "site/supervisor/data_folder.hpp"
 #include "site/supervisor/hang_watch.hpp"
 #include "site/supervisor/lane_guardian.hpp"
 #include "site/supervisor/launch_plan.hpp"
@@ -47,6 +48,7 @@ class AGatewaysFolder : public testing::Test {
                             .site_id = site_id};
     ProcessSpec spec = planned_processes(launch).front();
     spec.program = "/bin/sh";
+    initialize_data_folder(launch);
     prepare(spec, launch.schedule);
     std::string ledger;
     std::ifstream{spec.data_folder / "ledger"} >> ledger;
@@ -95,6 +97,7 @@ TEST(APlantsFolder, IsRefusedAndLeftInPlaceIfItIsAnotherSites) {
                             .site_id = site_id};
     ProcessSpec spec = planned_processes(launch).front();
     spec.program = "/bin/sh";
+    initialize_data_folder(launch);
     prepare(spec, launch.schedule);
   };
   for (const std::uint32_t id : {0, 7, 0, 7}) start(id);
