@@ -114,6 +114,20 @@ TEST(APitch, IsNotBlamedForBeingFarAlongWhenItsDemandTurnsBack) {
   }
 }
 
+TEST(APitch, IsNotBlamedForAStopAndANewStartAtAnyPointOfAStart) {
+  for (const double bandwidth_hz : {0.5, 10.0}) {
+    for (Duration into = 500ms; into < 12s; into += 500ms) {
+      PlcTraits plc;
+      plc.ratings.pitch_bandwidth_hz = bandwidth_hz;
+      DeviceRig rig{plc};
+      for (const bool run : {true, false, true, false, true}) {
+        rig.setpoints.run = run;
+        ASSERT_FALSE(rig.stops_within(into)) << rig.reason() << " after " << in_s(into);
+      }
+    }
+  }
+}
+
 TEST(APitch, ThatMovesButStaysFarFromItsDemandIsNamedWithIt) {
   for (const double error_deg : {-9.0, 9.0}) {
     DeviceRig rig;
