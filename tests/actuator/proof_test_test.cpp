@@ -104,9 +104,22 @@ TEST(TheProofTest, PassesEverySoundTurbineSlowlyAndItThenRuns) {
   }
 }
 
+using Copy = std::function<double(double source, double last)>;
+
+// The person finds only one plug, whichever step asks for it.
+void wire_to_one_sensor(UntestedTurbine& turbine, const Copy& copy, bool is_first_the_copy) {
+  DeviceRig& rig = turbine.rig;
+  if (is_first_the_copy) {
+    rig.faults[rotor_speed] = [&](double last) { return copy(rig.measured_second(), last); };
+    turbine.plug_in_first = turbine.plug_in_second;
+  } else {
+    rig.second_fault = [&](double last) { return copy(rig.measured(rotor_speed), last); };
+    turbine.plug_in_second = turbine.plug_in_first;
+  }
+}
+
 // The PLC makes one speed from the other: as it is, through a filter, or from its last good value.
 TEST(TheProofTest, PassesNoTurbineWithOneSensorAndRunsNoneAway) {
-  using Copy = std::function<double(double source, double last)>;
   const std::vector<Copy> copies{
       [](double source, double) { return source; },
       [](double source, double last) { return last + (source - last) / 3; },
@@ -116,17 +129,10 @@ TEST(TheProofTest, PassesNoTurbineWithOneSensorAndRunsNoneAway) {
       for (std::size_t dead = 0; dead < dead_readings.size(); ++dead) {
         SCOPED_TRACE(fmt::format("{}, copy {}, dead reading {}", is_first_the_copy, copy, dead));
         UntestedTurbine turbine{{}, 2.9};
-        DeviceRig& rig = turbine.rig;
         turbine.dead = dead_readings[dead];
-        (is_first_the_copy ? rig.faults[rotor_speed] : rig.second_fault) = [&](double last) {
-          return copies[copy](is_first_the_copy ? rig.measured_second() : rig.measured(rotor_speed),
-                              last);
-        };
-        // The person finds only one plug, whichever step asks for it.
-        (is_first_the_copy ? turbine.plug_in_first : turbine.plug_in_second) =
-            is_first_the_copy ? turbine.plug_in_second : turbine.plug_in_first;
+        wire_to_one_sensor(turbine, copies[copy], is_first_the_copy);
         EXPECT_EQ(turbine.follow_steps().step, unplug_first);
-        EXPECT_LT(rig.top_speed_rad_s, reference_model.speed_rad_s() / 2);
+        EXPECT_LT(turbine.rig.top_speed_rad_s, reference_model.speed_rad_s() / 2);
         turbine.expect_the_device_to_park_it();
       }
     }

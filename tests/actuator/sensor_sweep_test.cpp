@@ -88,7 +88,7 @@ class DrawnTurbine {
       return plc.ratings.watts_per_torque_and_speed() * rig.rotor.torque_nm() *
              rig.measured(rotor_speed);
     };
-    const Reading meter = one_of<Reading>(random, {{}, {}, smoothed, computed});
+    const auto meter = one_of<Reading>(random, {{}, {}, smoothed, computed});
     if (plc.update[power] == 20ms) rig.faults[power] = meter;
   }
   DrawnTurbine(const DrawnTurbine&) = delete;

@@ -16,7 +16,7 @@ std::string converse(const os::Descriptor& socket, TurbineId turbine) {
     send_line(socket, std::to_string(turbine));
     pollfd answer{.fd = socket.number(), .events = POLLIN};
     ::poll(&answer, 1, proof_repeat / 1ms);
-    const std::string line = receive_line(socket).value_or(
+    std::string line = receive_line(socket).value_or(
         "Failed: the service has ended, or this command is not root's: test again");
     if (line == not_this_plants) return line;
     if (!line.empty()) fmt::print("{}\n", line);

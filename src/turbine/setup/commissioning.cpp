@@ -24,6 +24,12 @@ std::string shown(const std::optional<double>& value) {
   return value ? fmt::format("{:.7g}", *value + 0.0) : "-";  // adding zero turns -0 into 0
 }
 
+const char* state_of(const std::optional<double>& fault, bool is_switch) {
+  if (!fault) return "-";
+  if (is_switch) return *fault == 0 ? "TRIPPED" : "closed";
+  return *fault == 0 ? "clear" : "PRESENT";
+}
+
 bool has_own_word_order(std::optional<TomlTable> section) {
   return section && section->has("word_order");
 }
@@ -242,10 +248,8 @@ void Commissioning::report_channels(CommissioningReport& report) const {
     if (channel.last_read.is_left_out)
       problems.back() = problem_with(index, channel.last_read, 0ns);
     if (signals_.input_at(index) == nullptr) {
-      const bool is_switch = index == signals_.switch_index();
-      const char* state = channel.last == 0.0 ? "clear" : "PRESENT";
-      if (is_switch) state = channel.last == 0.0 ? "TRIPPED" : "closed";
-      report.table += row("fault", name, channel.last ? state : "-", "", "");
+      report.table +=
+          row("fault", name, state_of(channel.last, index == signals_.switch_index()), "", "");
       continue;
     }
     std::string seen;
