@@ -58,6 +58,7 @@ Actuation pitch_only_law(LawMemory& memory, const LawInput& input) {
       state.protection.examine(sensors, input.ratings, input.elapsed, parked);
 
   if (input.elapsed == 0ns || input.stop_latched) state.pitch_mdeg = sensors.pitch_mdeg;
+  if (input.handover && !input.stop_latched) state.pitch_mdeg = input.handover->pitch_mdeg;
   const double step_s = in_s(std::clamp<Duration>(input.elapsed, 0ms, 100ms));
   const double reach_deg = assessment.usable ? input.ratings.pitch_rate_deg_s * step_s : 0;
   const double change_deg = run ? pitch_change_deg(state, input, step_s) : reach_deg;

@@ -55,7 +55,7 @@ constexpr double guard_above_held_speed = 0.025;
 constexpr double guard_width = 0.065;  // from no torque to the peak
 
 // A limiter holds the speed this much lower for each second of the drive's lag, as it needs room.
-constexpr double limiters_caution_per_s = 0.1;
+constexpr double limiters_caution_per_s = 0.08;
 
 // Anti-windup: a demand that is this much finer than the blades, beyond their lag, waits for them.
 constexpr double waiting_deg = 6;

@@ -16,5 +16,5 @@ extern "C" void DISCON(float* swap, int* failure, const char* /*input*/, char* /
       is_last_call || (send(bridge_descriptor, swap, bytes, MSG_NOSIGNAL) == bytes &&
                        recv(bridge_descriptor, swap, bytes, 0) == bytes);
   *failure = is_answered ? 0 : -1;
-  std::snprintf(message, message_room, "%s", is_answered ? "" : "Tidal does not answer");
+  (void)std::snprintf(message, message_room, "%s", is_answered ? "" : "Tidal does not answer");
 }
