@@ -48,6 +48,9 @@ half a minute in 36 hours, or 0.02%, and a tidal one nothing. Turbines that star
 A copy checks two pages in each call against sums that were taken after start-up ([LISTED-3](bugs/listed-3.md)). A page that the library has since written is judged by its saved copy, so a flip from before
 that write is found too. The same sums replace the template's checksum. A pass takes under 6 s for the example, and about 10 s for ROSCO.
 
+With the new records, that adds about 1 µs to a call of ROSCO with warm caches, and 3 µs with cold ones. In three alternating runs of `tidal-law-bench` on a busy machine, a cold step took
+53, 49 and 51 µs before, and 51, 56 and 56 µs after. Two days of tides under ROSCO with `tidal-law-month` had no false shutdown.
+
 ## libc
 
 We answered each call that libc makes for `qsort`, `sysconf`, `realpath`, `tmpfile`, `mkstemp`, `fdopen` and `getentropy`, and the other harmless questions about the machine ([SHORE-7](bugs/shore-7.md)).
