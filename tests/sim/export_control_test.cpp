@@ -35,12 +35,17 @@ class LimitedFarm {
     Setpoints& setpoints() { return state.setpoint_state.in_force.setpoints; }
   };
 
-  // The sea first runs for `head_start`, and then the turbines do for 20 s.
   LimitedFarm(TurbineId count, SeaProfile profile, Duration head_start = 0s, std::uint64_t seed = 0)
-      : view_(count, cycle) {
+      : LimitedFarm(count, {profile, 0.1, seed}, reference_model, head_start) {}
+
+  // The sea first runs for `head_start`, and then the turbines do for 20 s.
+  LimitedFarm(TurbineId count, SeaState sea, const Ratings& ratings, Duration head_start = 0s)
+      : ratings_(ratings), view_(count, cycle, ratings) {
+    sea.seed *= 1'000;
     for (TurbineId id = 0; id < count; ++id) {
-      Turbine& turbine =
-          turbines.emplace_back(Turbine{ClosedLoop{{profile, 0.1, 1'000 * seed + id + 1}}});
+      ++sea.seed;
+      Turbine& turbine = turbines.emplace_back(Turbine{ClosedLoop{sea, cycle, 0ns, ratings}});
+      turbine.setpoints() = unlimited(ratings);
       turbine.loop.model.advance(head_start, {});
       turbine.state.setpoint_state.configuration.format = newest_format;
     }
@@ -89,10 +94,10 @@ class LimitedFarm {
   [[nodiscard]] ExportErrors errors() const {
     FarmOutput farm;
     for (const Turbine& turbine : turbines) farm.merge(turbine.output);
-    return farm.errors(periods_, true_now(), reference_model);
+    return farm.errors(periods_, true_now(), ratings_);
   }
 
-  [[nodiscard]] double rated_w() const { return 1.0 * reference_model.power_w * view_.turbines(); }
+  [[nodiscard]] double rated_w() const { return 1.0 * ratings_.power_w * view_.turbines(); }
   [[nodiscard]] gateway::ExportStatus status() const { return controller_.status(view_, now()); }
 
   std::deque<Turbine> turbines;
@@ -126,7 +131,7 @@ class LimitedFarm {
     });
     const bool is_generating = turbine.loop.actuation.mode == Mode::generating;
     const double offered_w =
-        offered_power_w(reference_model, turbine.setpoints(), sensors.flow_mm_s / 1e3);
+        offered_power_w(ratings_, turbine.setpoints(), sensors.flow_mm_s / 1e3);
     turbine.output.add(true_now(), power_w, is_generating ? offered_w : 0, turbine.setpoints());
     if (!turbine.reports || (cycle_.value + id) % limits::report_period_cycles != 0) return;
     Report report{
@@ -164,6 +169,7 @@ class LimitedFarm {
   }
 
   Cycle cycle_{1'000};
+  Ratings ratings_;
   gateway::ArrayView view_;
   gateway::ExportController controller_{0};
   std::vector<gateway::LimitOrder> orders_;
@@ -532,13 +538,59 @@ TEST(ExportControl, ReachesItsLimitThoughTurbinesLoseMuchMoreThanTheLawAssumes) 
   }
 }
 
-// See journal/bugs/office-2.md. The gateway sees the same readings as with a faulty meter, below.
-TEST(ExportControl, DISABLED_ReachesItsLimitThoughTurbinesLoseAThirdOfTheirPower) {
-  LimitedFarm farm{2, SeaProfile::flood};
-  for (auto& turbine : farm.turbines) turbine.gain = 0.67;
-  farm.limit(0.5);
-  farm.run(90s);
-  expect_within_band(farm);
+// Only the rating tells such turbines from sound ones with a faulty meter, as below.
+TEST(ExportControl, ReachesItsLimitThoughTurbinesLoseAThirdOfTheirPower) {
+  const Ratings lossy{.power_w = 335'000, .efficiency = 0.67 * reference_model.efficiency};
+  for (const double gain : {0.9, 1.0, 1.1}) {
+    SCOPED_TRACE(gain);
+    LimitedFarm farm{2, {}, lossy};
+    for (auto& turbine : farm.turbines) turbine.gain = gain;
+    farm.limit(500.0 / 670);
+    farm.run(90s);
+    expect_within_band(farm);
+  }
+}
+
+TEST(ExportControl, KeepsToItsLimitWithEveryPitchDrive) {
+  for (const double bandwidth_hz : {0.5, 1.0, 2.0}) {
+    for (const SeaProfile profile : {SeaProfile::flood, SeaProfile::storm}) {
+      SCOPED_TRACE(bandwidth_hz);
+      LimitedFarm farm{8, {profile}, {.pitch_bandwidth_hz = bandwidth_hz}};
+      farm.limit(0.3);
+      farm.run(300s);
+      expect_within_band(farm);
+    }
+  }
+}
+
+// Each wave outruns the blades of every turbine at once, and only more load can hold the rotors.
+TEST(ExportControl, StaysUnderItsLimitInWavesThatOutrunThePitch) {
+  for (const double bandwidth_hz : {0.5, 2.0, 10.0}) {
+    for (const double chop : {0.25, 0.3}) {
+      for (const double part_of_rated : {0.3, 0.5}) {
+        for (const TurbineId count : {TurbineId{1}, TurbineId{8}}) {
+          SCOPED_TRACE(fmt::format("{} {} {} {}", bandwidth_hz, chop, part_of_rated, count));
+          LimitedFarm farm{count, {.chop = chop}, {.pitch_bandwidth_hz = bandwidth_hz}};
+          farm.limit(part_of_rated);
+          farm.run(300s);
+          EXPECT_LE(farm.errors().over_percent.value_or(100), 0.5);
+          EXPECT_LE(farm.errors().under_percent.value_or(100), 50);
+        }
+      }
+    }
+  }
+}
+
+TEST(ExportControl, GivesBackItsHeadroomOnceTheWavesHaveGone) {
+  gateway::ExportHeadroom headroom;
+  LocalTime now;
+  double room_w = 0;
+  for (int round = 0; round < 20; ++round) room_w = headroom.advance(100'000, now += 100ms);
+  EXPECT_NEAR(room_w, 1.25 * 19'000, 1);
+  for (int round = 0; round < 600; ++round) room_w = headroom.advance(0, now += 100ms);
+  EXPECT_GT(room_w, 19'000) << "the next wave may come a minute later";
+  for (int round = 0; round < 12'000; ++round) room_w = headroom.advance(0, now += 100ms);
+  EXPECT_LT(room_w, 500);
 }
 
 TEST_P(DrawnFarm, StaysUnderItsLimitWhenLossyTurbinesAreLetGo) {
