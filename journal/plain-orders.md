@@ -48,6 +48,7 @@ units with an expiry that is long past, so that a repeat learns what became of i
 | `ACallsDeadline.DISABLED_CountsFromWhenAPlainOrderWasSent` | Its scripted units check no condition. It now demands that the unit is sent the revision of the opening. A trial on real processes demands the outcome. |
 | The open case of LISTED-8 | It became a trial with three splits of the turbines, and random moments. |
 | The clients of the trials and of the mixed load | Each sends a plain order on a new connection, as the changelog tells users to. |
+| The outside judge of revisions | It allows one revision that changes nothing, at the lowest turbine, for a keyed order whose answer names it or is unknown. |
 | Tests of keys at a gateway that is alone | The scripted arbiter now answers before the order is sent. What they demand is unchanged. |
 | `Expectations.AFigureOverItsLimitUnmeasuredOrMisspeltIsAMiss` | Split, since a misspelt figure is now refused before the run. |
 | The checker's rule that a survivor asks for the stop | It no longer blames one that stepped that cycle only after the stop ([SEED-5](bugs/seed-5.md)). |

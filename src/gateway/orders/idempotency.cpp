@@ -262,27 +262,24 @@ void Idempotency::submit(const KeyedCall& call, const Submission& submission, co
 
 void Idempotency::arbitrate(const KeyedCall& call, const Submission& submission, const Done& done) {
   const std::optional<Submission> asked = keys_.arbitration(call.key);
-  if (!asked) return send(call, submission, /*is_admitted=*/true, done);
-  dispatcher_.submit(*asked, [=, this](const Result& verdict) {
-    const TurbineResult arbiter = verdict.turbines.front();
-    const bool is_admitted =
-        arbiter.outcome == RequestOutcome::saved || arbiter.reason == Reason::unwitnessed;
-    send(call, submission, is_admitted, [=](Result result) {
-      if (is_admitted) result.claimed_at = {arbiter.turbine, arbiter.revision};
-      done(std::move(result));
-    });
+  if (!asked) return send(call, submission, std::nullopt, done);
+  dispatcher_.submit(*asked, [=, this](const Result& result) {
+    send(call, submission, result.turbines.front(), done);
   });
 }
 
-void Idempotency::send(const KeyedCall& call, const Submission& submission, bool is_admitted,
-                       const Done& done) {
+void Idempotency::send(const KeyedCall& call, const Submission& submission,
+                       const std::optional<TurbineResult>& verdict, const Done& done) {
+  const bool is_admitted = !verdict || verdict->outcome == RequestOutcome::saved ||
+                           verdict->reason == Reason::unwitnessed;
   std::optional<Submission> labelled = keys_.labelled(submission, call.key);
   if (!labelled) return send_unchecked(call, submission, done);
   if (!is_admitted) labelled = only_asking(std::move(*labelled));
   if (labelled->label && unchecked_stops_.contains(call.key)) {
     labelled->label->asks_first = is_bare_stop(submission.change);
   }
-  dispatcher_.submit(*labelled, [this, call, submission, is_admitted, done](Result result) {
+  dispatcher_.submit(*labelled, [=, this](Result result) {
+    if (verdict && is_admitted) result.claimed_at = {verdict->turbine, verdict->revision};
     for (TurbineResult& one : result.turbines) {
       if (is_admitted || one.outcome == RequestOutcome::saved || one.reason == Reason::out_of_range)
         continue;

@@ -95,8 +95,9 @@ class Idempotency {
   };
 
   void arbitrate(const KeyedCall& call, const Submission& submission, const Done& done);
-  void send(const KeyedCall& call, const Submission& submission, bool is_admitted,
-            const Done& done);
+  // `verdict` is the arbiter's, if it was asked.
+  void send(const KeyedCall& call, const Submission& submission,
+            const std::optional<TurbineResult>& verdict, const Done& done);
   void send_unchecked(const KeyedCall& call, const Submission& submission, const Done& done);
   void warn_of_earlier_attempt(const KeyedCall& call, Result& result) const;
   // Also gives `result` what earlier attempts have settled.

@@ -329,6 +329,8 @@ std::string to_json(const Result& result) {
       result.succeeded() ? OrderedJson::object() : problem(status_of(result), describe(result));
   body["id"] = to_text(result.id);
   if (result.start != Cycle{}) body["start_cycle"] = result.start.value;
+  if (const auto& claim = result.claimed_at)
+    body["key_claim"] = {{"turbine", claim->first}, {"revision", claim->second.value}};
   OrderedJson& entries = body["results"] = OrderedJson::array();
   for (const TurbineResult& one : result.turbines) entries.push_back(entry_of(one, result));
   return body.dump();

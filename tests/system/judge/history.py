@@ -200,12 +200,31 @@ def took_only_the_stop(request, result, turbine, span):
     return result["reason"] == "expired" and ("reissued" in result or sent > 1)
 
 
+def add_key_claim(turbines, clock, request, attempts):
+    """A gateway that is alone claims a key at the lowest turbine, by a revision that changes nothing.
+    That can have happened only if an answer says so, or if the first attempt's outcome is unknown."""
+    if not request.get("key") or request["change"] == {"run": False}:
+        return
+    answers = [json.loads(attempt["text"] or "{}") for attempt in attempts]
+    named = [answer["key_claim"]["turbine"] for answer in answers if "key_claim" in answer]
+    arbiter = min(named, default=min(turbines))
+    is_unknown = any(attempt["status"] in (NO_ANSWER, 503, 504) for attempt in attempts)
+    if request["body"]["turbines"] == [arbiter] or not (named or is_unknown):
+        return
+    sent = clock.cycle(arbiter, min(attempt["sent"] for attempt in attempts))
+    got = clock.cycle(arbiter, max(attempt["got"] for attempt in attempts))
+    unknown = [Answer("unknown", None, None, got)]
+    claim = Request(f"the claim of {request['key']}", {}, sent, got + LONGEST_LIFETIME_CYCLES, unknown)
+    turbines[arbiter].requests.append(claim)
+
+
 def add_request(turbines, clock, request):
     body = request["body"]
     attempts = [attempt for attempt in request["attempts"] if attempt["status"] != NOT_SENT]
     if not attempts:
         return
     sent = min(attempt["sent"] for attempt in attempts)
+    add_key_claim(turbines, clock, request, attempts)
     answers, left_out = defaultdict(list), defaultdict(dict)
     for attempt in attempts:
         results = json.loads(attempt["text"] or "{}").get("results")
