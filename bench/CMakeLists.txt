@@ -17,3 +17,6 @@ target_link_libraries(tidal-law-month PRIVATE tidal_hosted_law)
 
 add_executable(tidal-gateway-bench gateways.cpp)
 target_link_libraries(tidal-gateway-bench PRIVATE tidal_drill CLI11::CLI11 nlohmann_json::nlohmann_json)
+
+add_executable(tidal-cycle-times cycle_times.cpp)
+target_link_libraries(tidal-cycle-times PRIVATE tidal_check)
