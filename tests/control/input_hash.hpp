@@ -5,7 +5,7 @@
 
 namespace tidal {
 
-// Of all that a law is given, but for its format, and the signals, which are only pointed to.
+// Of all that a law is given, but for the signals, which are only pointed to.
 inline Hash hash_of_input(const LawInput& input) {
   struct PlainInput {
     Sensors sensors;
@@ -16,8 +16,7 @@ inline Hash hash_of_input(const LawInput& input) {
     std::optional<Actuation> handover;
     std::optional<std::int32_t> export_cap_w;
   };
-  const auto& [sensors, setpoints, latched, elapsed, ratings, handover, cap, signals, format] =
-      input;
+  const auto& [sensors, setpoints, latched, elapsed, ratings, handover, cap, signals] = input;
   return hash_of(PlainInput{sensors, setpoints, latched, elapsed, ratings, handover, cap},
                  first_format);
 }
