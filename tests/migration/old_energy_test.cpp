@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 
 #include "gateway/energy/energy_log.hpp"
-#include "migration/old_data.hpp"
 #include "migration/folders/migrate.hpp"
+#include "migration/old_data.hpp"
 
 namespace tidal::migration {
 namespace {
@@ -47,9 +47,11 @@ TEST(OldEnergy, KeepsItsTotalsAndReachesANewDisk) {
     SCOPED_TRACE(format);
     const OldData data{format, {"gateway-0"}};
     migrate_machine(data.path());
-    const auto [stored_j] = Database::open_as_it_is(data / file).query<std::int64_t>(
-        "SELECT (SELECT sum(energy_j) FROM totals WHERE length_s = 600) + (SELECT "
-        "coalesce(sum(energy_j), 0) FROM gaps)")[0];
+    const auto [stored_j] =
+        Database::open_as_it_is(data / file)
+            .query<std::int64_t>(
+                "SELECT (SELECT sum(energy_j) FROM totals WHERE length_s = 600) + (SELECT "
+                "coalesce(sum(energy_j), 0) FROM gaps)")[0];
     EXPECT_GT(stored_j, 0);
     for (int opening = 0; opening < 2; ++opening) {
       EnergyLog old{data / file, rules};
@@ -72,7 +74,8 @@ TEST(OldEnergy, KeepsItsGapsAndIsContinuedByTheFirstRun) {
                milliseconds_of(day + 10min), milliseconds_of(day + 30min));
   EnergyLog log{data / file, rules};
   EnergyLog fresh{{}, rules};
-  const EnergyReading first{{day + 1h, Cycle{500'000}, 93'000'000}, {}, false, RunId{7}, 91'000'000};
+  const EnergyReading first{
+      {day + 1h, Cycle{500'000}, 93'000'000}, {}, false, RunId{7}, 91'000'000};
   fresh.record({{0, {first}}}, first.at);
   fresh.merge(all_of(log));
   log.merge(all_of(fresh));

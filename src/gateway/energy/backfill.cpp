@@ -11,8 +11,8 @@ constexpr Duration sweep_period = 20s;
 constexpr Duration lookup_time = 20ms;
 constexpr Duration retry_period = 5s;
 
-// A question is [gateway, opening, change, nonce]. The nonce is random, so that no answer was looked
-// up before its question was first asked. An answer is an EnergyChanges.
+// A question is [gateway, opening, change, nonce]. The nonce is random, so that no answer was
+// looked up before its question was first asked. An answer is an EnergyChanges.
 using Question = std::tuple<std::uint16_t, std::int64_t, std::int64_t, std::int64_t>;
 
 }  // namespace
@@ -20,7 +20,8 @@ using Question = std::tuple<std::uint16_t, std::int64_t, std::int64_t, std::int6
 EnergyBackfill::EnergyBackfill(EnergyRecorder& recorder, EventLoop& loop, PeerTransport transport,
                                const Ledger& ledger)
     : recorder_(recorder), loop_(loop), transport_(std::move(transport)), ledger_(ledger) {
-  for (const LedgerPeer& peer : ledger.peers()) sweeps_.push_back({.peer = &peer, .due = loop.now()});
+  for (const LedgerPeer& peer : ledger.peers())
+    sweeps_.push_back({.peer = &peer, .due = loop.now()});
 }
 
 EnergyBackfill::Occasion EnergyBackfill::occasion_for(const Sweep& sweep) const {
@@ -116,14 +117,12 @@ std::string EnergyBackfill::answer(std::string_view message) try {
   if (last.first == message) return last.second.empty() ? "" : std::exchange(last, {}).second;
   if (!recorder_.has_room()) return {};
   last = {std::string{message}, ""};
-  recorder_.with_log(
-      [mark = ChangeMark{opening, change}](EnergyLog& log) {
-        return to_message(log.changes_after(mark));
-      },
-      [&last, question = last.first](const std::string& found) {
-        if (last.first == question) last.second = found;
-      },
-      [&last](const std::string&) { last = {}; });
+  recorder_.with_log([mark = ChangeMark{opening, change}](
+                         EnergyLog& log) { return to_message(log.changes_after(mark)); },
+                     [&last, question = last.first](const std::string& found) {
+                       if (last.first == question) last.second = found;
+                     },
+                     [&last](const std::string&) { last = {}; });
   return {};
 } catch (const Json::exception&) {
   return {};

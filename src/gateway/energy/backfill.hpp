@@ -27,7 +27,8 @@ class EnergyBackfill {
 
   // Whether this disk has what that gateway's had after the two were last apart.
   [[nodiscard]] bool has_all_of(std::uint16_t gateway) const;
-  // The same for every gateway that is in touch. One that is leaving need only have been swept once.
+  // The same for every gateway that is in touch. One that is leaving need only have been swept
+  // once.
   [[nodiscard]] bool is_complete() const;
 
  private:
@@ -41,11 +42,11 @@ class EnergyBackfill {
 
   struct Sweep {
     const LedgerPeer* peer = nullptr;
-    Occasion asked_on;                 // when the question that is under way was first asked
+    Occasion asked_on;                  // when the question that is under way was first asked
     std::optional<Occasion> synced_on;  // the same, of the last that was merged and synced
-    std::string question;              // that the other is looking up, if any
-    LocalTime due;                     // never, while a step is under way
-    bool is_resting = false;           // so a new occasion need not wait for `due`
+    std::string question;               // that the other is looking up, if any
+    LocalTime due;                      // never, while a step is under way
+    bool is_resting = false;            // so a new occasion need not wait for `due`
   };
 
   [[nodiscard]] Occasion occasion_for(const Sweep& sweep) const;

@@ -25,8 +25,7 @@ bool may_be_misdated(EnergyTables& tables, const DatedRow& theirs) {
                              milliseconds_of(theirs.row.start + theirs.length) <= to_ms);
 }
 
-void book_gap(EnergyTables& tables, TurbineId turbine, const EnergyGap& gap,
-              UtcTime last_reading) {
+void book_gap(EnergyTables& tables, TurbineId turbine, const EnergyGap& gap, UtcTime last_reading) {
   for (const PeriodLength length : {ten_minutes, one_day}) {
     const UtcTime first =
         length == one_day ? UtcTime::min() : first_detailed_day(std::max(last_reading, gap.to));

@@ -53,9 +53,9 @@ bool is_proven_later(std::int64_t run, std::int64_t than, std::span<const Succes
   for (std::vector<std::int64_t> open{than}; !open.empty() && !reached.contains(run);) {
     const std::int64_t earlier = open.back();
     open.pop_back();
-    for (const Succession& each :
-         std::ranges::equal_range(successions, earlier, {}, &Succession::earlier)) {
-      if (reached.insert(each.later).second) open.push_back(each.later);
+    for (auto each = std::ranges::lower_bound(successions, earlier, {}, &Succession::earlier);
+         each != successions.end() && each->earlier == earlier; ++each) {
+      if (reached.insert(each->later).second) open.push_back(each->later);
     }
   }
   return reached.contains(run);

@@ -67,7 +67,7 @@ class EnergyRecorder {
   LocalTime agreed_at_ = loop_.now();  // when the wall clock was last followed
   UtcTime agreed_utc_ = loop_.utc();
   std::vector<TurbineId> retired_ = array_.numbers().retired;  // that need no noting
-  std::vector<EnergyReader> readers_;  // by turbine
+  std::vector<EnergyReader> readers_;                          // by turbine
   ReadingsByTurbine unwritten_;
   LocalTime reading_due_;
   LocalTime write_due_;

@@ -20,7 +20,8 @@ using Kinds = std::bitset<EnergyTotals::Columns{}.size()>;
 Kinds kinds_in(EnergyTotals totals) {
   totals.energy_j = totals.metered_ms = 0;
   Kinds kinds;
-  for (std::size_t bit = 0; const std::int64_t column : totals.columns()) kinds[bit++] = column != 0;
+  for (std::size_t bit = 0; const std::int64_t column : totals.columns())
+    kinds[bit++] = column != 0;
   return kinds;
 }
 
@@ -84,7 +85,8 @@ void SpanMaker::begin_at(const EnergyReading& reading, std::vector<EnergySpan>& 
   made.push_back(open_);
 }
 
-// If only the wall clock has jumped, the time up to the reading was observed by the clock as it was.
+// If only the wall clock has jumped, the time up to the reading was observed by the clock as it
+// was.
 bool SpanMaker::follow_clock_step(const EnergyReading& reading, std::vector<EnergySpan>& made) {
   if (open_.cycles() == 0) return false;  // that clock may have dated nothing but one reading
   EnergyReading unstepped = reading;
@@ -105,7 +107,8 @@ void SpanMaker::observe(const EnergyReading& reading, std::vector<EnergySpan>& m
   if (const std::optional<MeterReading> edge = edge_in(step)) {
     EnergySpan first = step;
     first.to = *edge;
-    first.totals = step.totals.scaled((edge->at - step.from.at) / (1.0 * (step.to.at - step.from.at)));
+    first.totals =
+        step.totals.scaled((edge->at - step.from.at) / (1.0 * (step.to.at - step.from.at)));
     extend(first, made);
     step.from = *edge;
     step.totals = step.totals - first.totals;

@@ -12,8 +12,8 @@ class SpanMaker {
  public:
   SpanMaker(TurbineId turbine, const AccountingRules& rules) : turbine_(turbine), rules_(rules) {}
 
-  // The spans that these readings began or extended, oldest first. Each is given whole, so the first
-  // may be a longer version of the one that was given last. Their runs have no rank yet.
+  // The spans that these readings began or extended, oldest first. Each is given whole, so the
+  // first may be a longer version of the one that was given last. Their runs have no rank yet.
   std::vector<EnergySpan> take(std::span<const EnergyReading> readings);
 
   [[nodiscard]] const std::optional<EnergyReading>& last_reading() const { return last_; }
@@ -28,7 +28,7 @@ class SpanMaker {
   TurbineId turbine_;
   AccountingRules rules_;
   std::optional<EnergyReading> last_;
-  EnergySpan open_;         // that the next reading may extend
+  EnergySpan open_;          // that the next reading may extend
   int ended_in_period_ = 0;  // spans before that one
 };
 

@@ -12,6 +12,7 @@ namespace {
 using std::int64_t;
 
 // SQLite stores a small integer in few bytes and a zero in none, so a row takes about 50.
+// The third step came with format 14, and no earlier build can read what it leaves.
 constexpr std::array<std::string_view, 3> migrations{R"(
   CREATE TABLE totals (length_s INT, start_ms INT, turbine INT,
                        energy_j INT, gap_energy_j INT, metered_ms INT,
