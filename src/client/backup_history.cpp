@@ -155,7 +155,7 @@ std::vector<std::string> BackupHistory::void_doubtful_passwords(const LatestEntr
     const LatestEntries::Latest* own = latest_.find("password " + latest_.account_named(name));
     const bool is_doubtful =
         !body.contains(replaces_password) && may_be_older(at_gateways, theirs, own, now);
-    if (is_doubtful || body.at("password_hash") == "") names.push_back(name);
+    if (is_doubtful || body.value("password_hash", "").empty()) names.push_back(name);
     if (!is_doubtful) continue;
     LedgerRow& row = repeats.rows.emplace_back(theirs->row);
     row.number = ++repeats.through;
