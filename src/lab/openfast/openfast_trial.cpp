@@ -90,8 +90,7 @@ class TurbineSide {
                    .setpoints = unlimited(ratings_),
                    .stop_latched = latch().is_set(),
                    .elapsed = cycles_ == 1 ? 0ns : cycle,
-                   .ratings = ratings_,
-                   .format = newest_format};
+                   .ratings = ratings_};
     input.setpoints.run = is_to_run;
     const Command command{
         .cycle = now, .actuation = law(input), .generation = Cycle{1}, .stop = !is_to_run};
