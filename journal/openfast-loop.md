@@ -34,7 +34,7 @@ We ran ROSCO in the same case without Tidal, with its own model of the drive (`P
 | | 0.5 Hz | 1 Hz | 2 Hz |
 |---|---|---|---|
 | Alone | 1.26 | 0.56 | 0.33 |
-| Under Tidal | 1.17 | 0.88 | 0.77 |
+| Under Tidal | 1.24 | 0.89 | 0.78 |
 | Alone, with constant torque in place of constant power | 0.75 | | 0.21 |
 | Alone, with twice the proportional gain | 0.59 | | 0.16 |
 | Alone, without the notch at 1 rad/s | 0.77 | | 0.01 |

@@ -32,6 +32,8 @@ in a storm, which only an early guard gives. So the guard follows the drive too,
 **The band of torque.** With 0.5 Hz, a farm in a storm fell 15.6% under its export limit, because each lull slowed the rotors into the steep part of the torque curve before the blades were back. A return to fine that is eight times as
 eager still left 3.4%, and swung. Holding the torque over a wider band while the blades are pitched left 0.7%.
 
+**A library's limiter** holds 110% of rated speed with the quickest drive. With 0.5 Hz, holding 105.5% left ROSCO the pitch for 50% of a flood, which is the least that its test accepts. 107.8% left it 66%, but let it hunt at 1.35°/s, which is more than it does alone. 106.4% gives 59% and 1.24°/s.
+
 **The default.** We began with 1 Hz. Ride-throughs then recover more slowly than their test allows, and a site's own law, tuned on the old rotor, would swing in `tidal law test`. So the default is 10 Hz, with which
 every limit of the older tests holds, and a real turbine's map must state its own.
 
