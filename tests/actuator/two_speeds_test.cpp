@@ -593,21 +593,20 @@ TEST(ACoarseSpeed, StopsNoHeavyRotorThatIsSlowToAnswerALoad) {
 
 INSTANTIATE_TEST_SUITE_P(
     ThatIs, EachDevice,
-    testing::Values(PlcTraits{}, PlcTraits{.name = "slow_to_reply", .poll = slowest_poll},
-                    PlcTraits{.name = "slow_in_second_speed", .second_update = 100ms},
-                    PlcTraits{.name = "slow_in_speed", .update = {20ms, slowest_update, 20ms, 20ms, 20ms}},
-                    PlcTraits{.name = "slow_in_pitch", .update = {20ms, 20ms, 500ms, 20ms, 20ms}},
-                    PlcTraits{.name = "slow_in_torque", .update = {20ms, 20ms, 20ms, 1s, 20ms}},
-                    PlcTraits{.name = "slow_in_power", .update = {20ms, 20ms, 20ms, 20ms, 1s}},
-                    PlcTraits{.name = "noisy_on_the_ebb", .flow_sign = -1, .flow_noise_m_s = 0.1},
-                    PlcTraits{.name = "coarse", .step = {0.1, 0.010472, 0.1, 10, 1'000}},
-                    PlcTraits{.name = "coarse_in_speed", .step = {0.001, coarsest_step, 0.01, 1, 10}},
-                    PlcTraits{.name = "slower_than_the_model",
-                              .gain = {1.2, 1, 1, 1, 1.05},
-                              .inertia_factor = 2},
-                    PlcTraits{.name = "faster_than_the_model",
-                              .gain = {0.9, 1, 1, 1, 1},
-                              .inertia_factor = 0.9}),
+    testing::Values(
+        PlcTraits{}, PlcTraits{.name = "slow_to_reply", .poll = slowest_poll},
+        PlcTraits{.name = "slow_in_second_speed", .second_update = 100ms},
+        PlcTraits{.name = "slow_in_speed", .update = {20ms, slowest_update, 20ms, 20ms, 20ms}},
+        PlcTraits{.name = "slow_in_pitch", .update = {20ms, 20ms, 500ms, 20ms, 20ms}},
+        PlcTraits{.name = "slow_in_torque", .update = {20ms, 20ms, 20ms, 1s, 20ms}},
+        PlcTraits{.name = "slow_in_power", .update = {20ms, 20ms, 20ms, 20ms, 1s}},
+        PlcTraits{.name = "noisy_on_the_ebb", .flow_sign = -1, .flow_noise_m_s = 0.1},
+        PlcTraits{.name = "coarse", .step = {0.1, 0.010472, 0.1, 10, 1'000}},
+        PlcTraits{.name = "coarse_in_speed", .step = {0.001, coarsest_step, 0.01, 1, 10}},
+        PlcTraits{
+            .name = "slower_than_the_model", .gain = {1.2, 1, 1, 1, 1.05}, .inertia_factor = 2},
+        PlcTraits{
+            .name = "faster_than_the_model", .gain = {0.9, 1, 1, 1, 1}, .inertia_factor = 0.9}),
     [](const auto& test) { return test.param.name; });
 
 }  // namespace

@@ -954,10 +954,10 @@ TEST_F(BareLedgers, DoNotWaitForALongFileToBeScrubbedAgainWithinADay) {
 
 TEST_F(BareLedgers, TakeNoGatewayOfAnEarlierFormatForAPeer) {
   Ledger& ledger = start(0, "0.db");
-  ledgers[1].emplace(loop, LedgerSetup{.gateway = 1,
-                                       .gateways = 2,
-                                       .transport = [](auto...) {},
-                                       .format = oldest_format - 1});
+  ledgers[1].emplace(
+      loop,
+      LedgerSetup{
+          .gateway = 1, .gateways = 2, .transport = [](auto...) {}, .format = oldest_format - 1});
   pass(1s);
   EXPECT_FALSE(ledger.is_connected(1));
 }

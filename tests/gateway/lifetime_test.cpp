@@ -85,9 +85,7 @@ class RandomClocks : public testing::WithParamInterface<std::tuple<std::uint16_t
         if (gateways() == 1) lose_sessions();
         power_off(gateway);
         return start(gateway);
-      case 4:
-        lose_sessions();
-        return black_out(draw_span());
+      case 4: lose_sessions(); return black_out(draw_span());
       default: return leap(draw_span());
     }
   }
