@@ -24,6 +24,8 @@ considered holding the data folder open and working through that descriptor. A d
 
 A service waits and does not exit. After a status of 2 systemd would not start it again, and the disk may come a second later.
 
+We first also took a replica's folder that had become a plain file for unreadable. `Supervised.AControllerWhoseDiskIsGoneStillTakesPart` showed that to be needless, while the disk itself is there.
+
 ## What it does not cover
 
 - A stale copy of the data, or a marker, beneath the disk. That is an old disk, which the gateways' witnesses catch.
@@ -39,4 +41,5 @@ Both new trials fail at 2826b930, where services wrote beneath their disks.
 | The trial `disks_that_are_mounted_late_keep_what_they_have`, which demanded the exit with 2 | `disks_that_are_mounted_late_in_any_order_keep_every_order` demands the saved limit, and a lock and a stop too. `disks_that_drop_out_in_service_are_failing_and_never_empty` demands that no service ends with its disk. |
 | FIELD-12's open case | The first of those, whose second subset is the case's |
 | `DiskFile.SavesFailWhileTheDiskIsGoneAndWorkOnceItIsBack` | The same test. The disk that is back now has its marker, and a bare folder in its place takes no save. |
+| The tests of a gateway's and a plant's folder in tests/site | The same tests, which first initialize the data folder |
 | The harnesses' launch of a machine | It first initializes a folder that a test has emptied. `Site.boot` does not. |

@@ -31,7 +31,7 @@ A gateway whose predecessor objected, and which has nothing to object with, conf
 
 ## Tests
 
-The new trial fails at 2826b930.
+The new trial fails at 2826b930, and two planted bugs take out the copy and the cover.
 
 | Removed or changed | What holds its behaviour |
 |---|---|
@@ -39,4 +39,4 @@ The new trial fails at 2826b930.
 | The open cases of QUAY-4 and DOCK-2 | The trial `gateways_whose_disks_are_replaced_in_turn_keep_what_they_witnessed`, and `ReplacedAtRandom` |
 | `AWitness.ThatLosesItsDiskWithdrawsNoObjection`, and the engineers of the random histories and the simulator | The same, but the engineer must name a gateway that has forgotten. The histories demand that only one which lost its disk is named. |
 | `AGatewaysDisk.IsFailingWhileItsWitnessHangs` waited for `current` first | It demands `current` after the same six seconds. A witness that is still being read may have yet to copy. |
-| `ThatIsLostWithNoColdStartHasItsTurbineSwitchedOffOnce`, and the histories in format 12 | They went with that format. `ThatIsLostWithNoColdStartIsLatchedAgain` took over the check of the audit entry, and the histories run in the present format. |
+| `ThatIsLostWithNoColdStartHasItsTurbineSwitchedOffOnce`, and the histories in format 12 | They went with that format. `ThatIsLostWithNoColdStartIsLatchedAgain` took over the check of the audit entry, and `WithUnmarkedJoinsLoseNoWitnessedOrderAndHoldNoSoundUnit` plays the histories on ancestries such as format 12 left. |

@@ -27,12 +27,14 @@ enum Subject : std::uint8_t { lock_a, lock_b, stop, limit, tune_a, tune_b, law, 
 
 class RandomHistory {
  public:
-  // With `keeps_links`, the gateways share a ledger that loses no link of descent.
-  explicit RandomHistory(std::uint64_t seed, bool keeps_links = false)
+  // With `keeps_links`, the gateways share a ledger that loses no link of descent. Without
+  // `marks_joins`, an ancestry does not show what a confirmation has joined.
+  explicit RandomHistory(std::uint64_t seed, bool keeps_links = false, bool marks_joins = true)
       : random_(seed),
         count_(static_cast<GatewayIndex>(1 + seed % 3)),
         goes_back_(seed % 4 != 0),
-        keeps_links_(keeps_links) {
+        keeps_links_(keeps_links),
+        marks_joins_(marks_joins) {
     for (GatewayIndex index = 0; index < count_; ++index) {
       gateways_.push_back({Witness{index, count_}});
       reboot(gateways_.back(), {});
@@ -201,6 +203,7 @@ class RandomHistory {
     if (const auto testimony = at.witness.testimony(0, now_)) {
       tell(testimony->objects ? "no" : "yes", at.witness.self());
       apply_testimony(state(), *testimony);
+      if (!marks_joins_) state().ancestry.joined = {};
       if (!state().seal.owes(at.witness.self())) at.checked = state().generation_id;
     }
     if (std::exchange(state().turbine_run.id, RunId{}) == refuted_run && !unit_.latch.is_set()) {
@@ -364,6 +367,7 @@ class RandomHistory {
   GatewayIndex count_;
   bool goes_back_;
   bool keeps_links_;
+  bool marks_joins_;
   std::vector<DescentLink> links_;
   bool may_object_ = false;
   std::vector<Machine> gateways_;
@@ -401,7 +405,7 @@ TEST(RandomHistories, HoldNoSoundUnitWhileTheAncestryReachesTheEntry) {
     EXPECT_EQ(RandomHistory{seed}.play(), "");
 }
 
-void search_histories(bool keeps_links = false) {
+void search_histories(bool keeps_links = false, bool marks_joins = true) {
   std::uint64_t first = 0;
   std::uint64_t count = 20'000;
   // NOLINTNEXTLINE(concurrency-mt-unsafe): there is one thread
@@ -411,7 +415,7 @@ void search_histories(bool keeps_links = false) {
   }
   std::map<std::string, std::vector<std::string>> by_kind;
   for (std::uint64_t seed = first; seed < first + count; ++seed) {
-    const std::string failure = RandomHistory{seed, keeps_links}.play();
+    const std::string failure = RandomHistory{seed, keeps_links, marks_joins}.play();
     if (failure.empty()) continue;
     by_kind[failure.substr(0, failure.find(':'))].push_back(fmt::format("{}, {}", seed, failure));
   }
@@ -422,6 +426,11 @@ void search_histories(bool keeps_links = false) {
 }
 
 TEST(RandomHistories, LoseNoWitnessedOrderAndHoldNoSoundUnit) { search_histories(); }
+
+// Such is an ancestry that was migrated from format 12.
+TEST(RandomHistories, WithUnmarkedJoinsLoseNoWitnessedOrderAndHoldNoSoundUnit) {
+  search_histories(/*keeps_links=*/false, /*marks_joins=*/false);
+}
 
 TEST(RandomHistories, WithLinksOfDescentHoldNoSoundUnitHoweverOldAGatewaysDiskIs) {
   search_histories(/*keeps_links=*/true);

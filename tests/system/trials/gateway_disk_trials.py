@@ -15,7 +15,10 @@ async def replace_in_turn(t):
 
     async def are_ready():
         answers = [await site.get(number, "/gateways") for _, number in site.gateways]
-        return all(it.get("ledger") == "current" and all(one["in_touch"] for one in it["gateways"]) for it in answers)
+        return all(
+            it.get("ledger") == "current" and all(one["in_touch"] for one in it["gateways"])
+            for it in answers
+        )
 
     for gateway in t.draw.sample(site.gateways, len(site.gateways)):
         await need(are_ready, "the gateways to be current")
@@ -37,7 +40,9 @@ async def gateways_whose_disks_are_replaced_in_turn_keep_what_they_witnessed(t):
     await asyncio.sleep(1)
     await t.reboot(machines, old)
     for turbine in range(3):
-        await t.row(turbine, lambda row: row.get("objecting_gateways") == [0, 1], "both gateways to object")
+        await t.row(
+            turbine, lambda row: row.get("objecting_gateways") == [0, 1], "both gateways to object"
+        )
 
     await replace_in_turn(t)
     await site.switch_off()

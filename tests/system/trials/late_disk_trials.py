@@ -20,7 +20,9 @@ async def give_orders(t):
 async def demand_orders(t, after):
     await t.whole()  # which also demands that no unit is behind
     locked, stopped, limited = [await t.row(turbine) for turbine in range(3)]
-    is_kept = holders(locked) == ["ann"] and not stopped["run"] and limited["power_limit_w"] == WATTS
+    is_kept = (
+        holders(locked) == ["ann"] and not stopped["run"] and limited["power_limit_w"] == WATTS
+    )
     t.demand(is_kept, f"after {after}, it shows {locked}, {stopped} and {limited}")
 
 
@@ -32,7 +34,10 @@ def put_disks_aside(site):
 
 
 def mount(site, machine, disk_of=None):
-    subprocess.run(["mount", "--bind", site.home(disk_of or machine) / "disk", site.home(machine) / "data"], check=True)
+    subprocess.run(
+        ["mount", "--bind", site.home(disk_of or machine) / "disk", site.home(machine) / "data"],
+        check=True,
+    )
 
 
 def unmount(site, machine):
@@ -51,7 +56,9 @@ async def disks_that_are_mounted_late_in_any_order_keep_every_order(t):
     await site.switch_off()
     put_disks_aside(site)
     subsets = [machines, [*site.hosts, PLANT]]
-    subsets += [t.draw.sample(machines, t.draw.randrange(1, len(machines))) for _ in range(RANDOM_SUBSETS)]
+    subsets += [
+        t.draw.sample(machines, t.draw.randrange(1, len(machines))) for _ in range(RANDOM_SUBSETS)
+    ]
     for late in subsets:
         for machine in machines:
             if machine not in late:
@@ -61,7 +68,9 @@ async def disks_that_are_mounted_late_in_any_order_keep_every_order(t):
         order = t.draw.sample(late, len(late))
         for done, machine in enumerate(order):
             demand_nothing_beneath(t, order[done:])
-            t.demand(not site.children(machine), f"{machine} has started processes without its disk")
+            t.demand(
+                not site.children(machine), f"{machine} has started processes without its disk"
+            )
             mount(site, machine)
             await asyncio.sleep(t.draw.choice([0, 0.4]))
         await demand_orders(t, f"mounting {order}")
@@ -76,7 +85,10 @@ async def disks_that_are_mounted_late_in_any_order_keep_every_order(t):
     await asyncio.sleep(1)
     t.demand(not site.children(*machines), "a service has started on another machine's disk")
     for machine in machines:
-        t.demand("tidal init-disk" in site.log(machine).splitlines()[-1], f"{machine} does not say why it waits")
+        t.demand(
+            "tidal init-disk" in site.log(machine).splitlines()[-1],
+            f"{machine} does not say why it waits",
+        )
         unmount(site, machine)
         mount(site, machine)
     await demand_orders(t, "mounting the right disks")
@@ -96,7 +108,10 @@ async def disks_that_drop_out_in_service_are_failing_and_never_empty(t):
     for machine in machines:
         unmount(site, machine)
     await asyncio.sleep(1)
-    t.demand(all(service.poll() is None for service in site.services.values()), "a service has ended with the loss of its disk")
+    t.demand(
+        all(service.poll() is None for service in site.services.values()),
+        "a service has ended with the loss of its disk",
+    )
     send_signal(site.children(*machines), signal.SIGKILL)
     await asyncio.sleep(2)
     demand_nothing_beneath(t, machines)
