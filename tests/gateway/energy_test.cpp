@@ -1114,6 +1114,16 @@ class EnergyReport : public Site {
     }
   }
 
+  // Of gateway 0. Returns its gap_s from before.
+  double crash_for_ten_seconds() {
+    produce_for(15'500ms);
+    const double gap_before_s = report(0)["gap_s"];
+    produce_for(900ms);  // which it has not written yet
+    kill(0);
+    produce_for(10s);
+    return gap_before_s;
+  }
+
   void start_apart(int gateway) {
     cut(0, 1);
     start(gateway, /*waits=*/false);
@@ -1134,11 +1144,7 @@ class EnergyReport : public Site {
 };
 
 TEST_F(EnergyReport, AgreesWithTheMetersAcrossACrashThoughNoOtherGatewayFillsTheGap) {
-  produce_for(15'500ms);
-  const double gap_before_s = report(0)["gap_s"];
-  produce_for(900ms);  // which it has not written yet
-  kill(0);
-  produce_for(10s);
+  const double gap_before_s = crash_for_ten_seconds();
   start_apart(0);
   produce_for(5s);
   pass(100ms);  // until its next reading
@@ -1149,11 +1155,7 @@ TEST_F(EnergyReport, AgreesWithTheMetersAcrossACrashThoughNoOtherGatewayFillsThe
 }
 
 TEST_F(EnergyReport, AgreesWithTheMetersAcrossAGatewaysCrash) {
-  produce_for(15'500ms);
-  const double gap_before_s = report(0)["gap_s"];
-  produce_for(900ms);  // which it has not written yet
-  kill(0);
-  produce_for(10s);
+  const double gap_before_s = crash_for_ten_seconds();
   start(0);
   produce_for(5s);
   pass(100ms);  // until each has read the meters' last values
