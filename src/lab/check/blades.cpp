@@ -2,6 +2,7 @@
 // lock (P8), in a safe stop (P6) and on an operator's order (P3). This is taken from the measured
 // pitch, and not from what was commanded.
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <utility>
 
@@ -12,6 +13,8 @@ namespace tidal::lab {
 namespace {
 
 constexpr std::int32_t feathered_mdeg = 90'000;
+constexpr std::int32_t settled_mdeg =
+    10;  // from feather, within which a drive may move less than a count
 
 // The cycles in which the turbine obeyed a command that was decided under an order to stop, or
 // while its locks awaited confirmation.
@@ -63,6 +66,12 @@ void check_blades(const AnalyzedRun& run, Findings& findings) {
   // A pitch that is measured only every few cycles shows a cycle's move that much later.
   const Duration update = run.info.signals.empty() ? 1ns : SimulatedDevice::plc_update;
   const auto lag = static_cast<std::size_t>((update - 1ns) / run.info.timing.cycle);
+  // Blades that were turning into the flow go on for a moment, since their drive lags.
+  const Ratings& rated = run.info.ratings;
+  const auto reversal_cycles =
+      static_cast<std::size_t>(std::ceil(3 * rated.pitch_lag_s() / in_s(run.info.timing.cycle)));
+  const double overrun_mdeg =
+      1e3 * rated.pitch_rate_deg_s * (rated.pitch_lag_s() + in_s(update + run.info.timing.cycle));
   struct FeatheringSpan {
     std::size_t first = 0;
     std::size_t end = 0;
@@ -78,7 +87,10 @@ void check_blades(const AnalyzedRun& run, Findings& findings) {
       if (index - first < 2 * lag) return;
       const std::int32_t from = samples[index - 1 - lag].sensors.pitch_mdeg;
       const std::int32_t to = next.sensors.pitch_mdeg;
-      findings.expect(to > from || to == feathered_mdeg, promise, last.cycle,
+      const bool is_reversing = index - first < 2 * lag + reversal_cycles &&
+                                to >= samples[first - 1].sensors.pitch_mdeg - overrun_mdeg;
+      const bool is_settling = to == from && to >= feathered_mdeg - settled_mdeg;
+      findings.expect(to > from || is_settling || is_reversing, promise, last.cycle,
                       "driven {}: its pitch went from {} to {} mdeg", when, from, to);
     };
     if (!last.locks.held.empty()) expect_feathering(PromiseId::p8, "while locked");
