@@ -29,6 +29,10 @@ None of these was a question of speed, so they were reasoned and not measured.
   A client that is told to connect anew is never refused. A request that has already arrived is still served, since it may be a stop.
 - **Keys.** Every gateway must send the same request under a key, so a condition that depends on one connection cannot go to the unit. The gateway checks it before it claims the key.
 
+A test of the running system then found two holes. A held stop, with an order to run behind it, undid another's stop, because the connection's own stop had covered that one's
+revision. So its own stop now counts only if the turbine was running before it. And the gateway's own check trusted a view that counts as current for 40 cycles, so it passed a keyed order
+at a gateway that had just lost the hosts, in four runs of four. That check, and the export limit's, now wait for reports that are newer than the order.
+
 The cost that remains is at Modbus: a restart of a stop that is newer than the connection takes two writes. Changes that are not orders, such as a drain or a new role,
 still count from their arrival and end with their connection.
 

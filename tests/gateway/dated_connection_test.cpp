@@ -35,6 +35,7 @@ class LastingConnections : public testing::Test {
                           .known_stop = unit.last_stop,
                           .seen_in = order.seen_in.at(0)};
     const Revision before = unit.version.revision;
+    const Setpoints previous = unit.in_force.setpoints;
     assign_revision(unit, request, cycle);
     const bool is_taken = unit.version.revision != before;
     Result result{.change = change};
@@ -42,6 +43,7 @@ class LastingConnections : public testing::Test {
         {.outcome = is_taken ? RequestOutcome::saved : RequestOutcome::refused,
          .reason = is_taken ? Reason::none : Reason::conflict,
          .revision = unit.version.revision,
+         .before = previous,
          .generation = unit.generation_id});
     connection.note(result, /*had_condition=*/true);
     return is_taken;
@@ -59,6 +61,7 @@ TEST_F(LastingConnections, NeverReplaceWhatAnotherHasSetSinceTheyOpened) {
   for (int step = 0; step < 5000; ++step) {
     const std::size_t client = random() % connections.size();
     const Change& change = changes.at(random() % changes.size());
+    const bool was_running = unit.in_force.setpoints.run;
     if (!send(connections.at(client), change)) {
       ASSERT_TRUE(connections.at(client).is_outdated());
       connections.at(client) = open();
@@ -69,6 +72,8 @@ TEST_F(LastingConnections, NeverReplaceWhatAnotherHasSetSinceTheyOpened) {
     for (std::size_t each = 0; each < connections.size(); ++each) {
       for_each_named(set_by_others.at(each), change, [&](Revision& set) {
         EXPECT_TRUE(each != client || set == Revision{} || is_stop(change)) << "step " << step;
+        // A client's own stop does not entitle it to undo another's, which lies beneath that.
+        if (each == client && is_stop(change) && !was_running) return;
         set = each == client ? Revision{} : unit.version.revision;
       });
     }

@@ -1,6 +1,7 @@
 #include "gateway/export_limit/routes.hpp"
 
 #include "gateway/http/fields.hpp"
+#include "gateway/http/fresh_view.hpp"
 #include "gateway/link/dated_connection.hpp"
 
 namespace tidal::gateway {
@@ -240,8 +241,9 @@ void ExportRoutes::post_order(const Call& call) {
   if (!seen) refuse_if_proxied(call, "if_order");
   const Respond respond = seen ? call.respond : ending_connection(call.respond);
   const DatedConnection* connection = call.request.connection.get();
-  if (!seen && connection != nullptr && connection->is_old(call.now) &&
-      controller_.has_order_since(connection->opened(), array_, call.now)) {
+  const bool may_be_old = !seen && connection != nullptr && connection->is_old(call.now);
+  if (may_be_old) await_reports(call, array_, array_.numbers().in_service());
+  if (may_be_old && controller_.has_order_since(connection->opened(), array_, call.now)) {
     return respond(problem_response(
         HttpStatus::conflict, fmt::format("nothing was changed, as {}", changed_since_opening)));
   }

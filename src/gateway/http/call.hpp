@@ -98,7 +98,7 @@ struct CallPostponed : std::exception {};
 // It waits for the other gateways.
 struct SavedEntriesNeeded : CallPostponed {};
 
-// It waits for the units; see orders/fresh_view.hpp.
+// It waits for the units; see fresh_view.hpp.
 struct ReportsNeeded : CallPostponed {
   std::function<bool(LocalTime now)> have_come;
 };

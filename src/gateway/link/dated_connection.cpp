@@ -71,7 +71,9 @@ void DatedConnection::note(Result& result, bool had_condition) {
     const bool is_second = had_condition && is_stop(result.change) && !is_bare_stop(result.change);
     if (one.revision == known.unbroken + (is_second ? 2 : 1)) known.unbroken = one.revision;
     Change values = result.change;
-    if (is_second) values.run.reset();
+    // A stop has no condition, so another's stop may lie beneath it, unless the turbine was
+    // running.
+    if (is_second || (is_stop(values) && !(one.before && one.before->run))) values.run.reset();
     for_each_named(known.revisions, values,
                    [&](Revision& own) { own = std::max(own, one.revision); });
     own_[one.turbine] = known;

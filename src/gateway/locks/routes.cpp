@@ -1,9 +1,9 @@
 #include "gateway/locks/routes.hpp"
 
 #include "core/unit/interlock.hpp"
+#include "gateway/http/fresh_view.hpp"
 #include "gateway/link/lock_holder.hpp"
 #include "gateway/orders/audited_order.hpp"
-#include "gateway/orders/fresh_view.hpp"
 #include "gateway/orders/json.hpp"
 
 namespace tidal::gateway {

@@ -4,12 +4,12 @@
 
 #include "core/law/discon.hpp"
 #include "gateway/http/fields.hpp"
+#include "gateway/http/fresh_view.hpp"
 #include "gateway/link/array_view.hpp"
 #include "gateway/link/lock_holder.hpp"
 #include "gateway/link/reconfigurer.hpp"
 #include "gateway/maintenance/answers.hpp"
 #include "gateway/maintenance/fleet.hpp"
-#include "gateway/orders/fresh_view.hpp"
 #include "gateway/orders/known_laws.hpp"
 #include "gateway/orders/routes.hpp"
 #include "gateway/orders/setpoints.hpp"

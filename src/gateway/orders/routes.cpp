@@ -4,8 +4,8 @@
 
 #include "core/unit/interlock.hpp"
 #include "core/unit/setpoint_state.hpp"
+#include "gateway/http/fresh_view.hpp"
 #include "gateway/orders/audited_order.hpp"
-#include "gateway/orders/fresh_view.hpp"
 #include "gateway/orders/json.hpp"
 #include "gateway/orders/restraint.hpp"
 #include "gateway/orders/setpoints.hpp"
@@ -99,6 +99,7 @@ Dating date_by_connection(Submission& order, const Call& call, bool is_keyed,
       connection->add_condition(order);
       return Dating::conditional;
     }
+    await_reports(call, array, order.turbines);
     if (connection->finds_unchanged(order.turbines, array, call.now)) return Dating::fresh;
   }
   if (is_stop(order.change)) {

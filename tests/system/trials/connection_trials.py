@@ -79,6 +79,27 @@ async def an_order_that_was_held_up_undoes_no_later_one(t):
 
 
 @trial("O15")
+async def a_gateway_that_has_just_lost_the_hosts_lets_no_held_order_through(t):
+    site, limit = t.site, {"turbines": [0], "power_limit_w": 450_000}
+    for path, held_body, key, later in [
+        ("/setpoints", limit, "held", limit | {"power_limit_w": 50_000}),
+        ("/export-limit", {"limit_w": None}, None, {"limit_w": 900_000}),
+    ]:
+        reader, writer = await asyncio.open_connection(site.addresses["gateway", 0], 8080)
+        await asyncio.sleep(LONGER_THAN_A_LIFETIME_S)
+        with site.cut(site.udp(site.hosts, site.gateways[:1]), site.link(*site.gateways)):
+            saving = asyncio.create_task(site.call(1, path, later))
+            await asyncio.sleep(0.15)
+            writer.write(http_order(t, 0, path, held_body, key))
+            await asyncio.sleep(0.05)
+        answer = await reader.read(200)
+        writer.close()
+        is_saved = (await saving)["status"] == 200
+        t.demand(not is_saved or b" 200 " not in answer, f"{held_body} undid {later}: {answer}")
+        await t.whole()
+
+
+@trial("O15")
 async def a_lasting_connection_is_refused_only_after_anothers_change(t):
     reader, writer = await asyncio.open_connection(t.site.addresses["gateway", 0], MODBUS_PORT)
     await asyncio.sleep(LONGER_THAN_A_LIFETIME_S)

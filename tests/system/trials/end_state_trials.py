@@ -8,7 +8,7 @@ import subprocess
 import time
 
 from harness.async_site import need, until
-from harness.launcher import PLANT, ROOT, paused
+from harness.launcher import ROOT, paused
 from trials.trial import TIDAL, trial
 
 
