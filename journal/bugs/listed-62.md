@@ -23,6 +23,7 @@ These remain:
 | An early spare after any cut | A fault's record does not name the far end |
 | P6 until a fault's last signal | A drill records no time for each process |
 | Blades two cycles late, with declared signals | A reading that is 20 ms old shows no more |
+| An `unproven` stop beside any fault of a gateway, and a survivor that steps late even on idle cores | They came with [format 14](../tests-changed-for-format-14.md), and narrowing them was not tried |
 | A vouch before a disk swap, and any answer to a question about two laws | Not tried |
 
 **Test:** `TheChecker.DISABLED_ObjectsToASensorsStopLongAfterAFaultThatStoppedNothing` shows the first. The fixed part has `ARenamedStop.*`, `ALimitBesideAStop` in `tests/system/judge_test.py`, and the forgeries `only_a_bystander_computed_it` and `nobody_seconded`, which each audit also applies to its own record.

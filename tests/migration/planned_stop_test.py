@@ -79,7 +79,7 @@ def require_refusal(site, machine, tidal, words):
         return {file: file.read_bytes() for file in site.home(machine).glob("data/*/store")}
 
     before = stores()
-    site.launch(machine, tidal)
+    site.boot(machine, tidal)
     assert site.services.pop(machine).wait(START_LIMIT_S) == 1
     assert words in site.log(machine), site.log(machine)
     return before and stores() == before
@@ -89,7 +89,7 @@ def start_too_early(site, client, new):
     host = site.hosts[0]
     site.terminate(host)
     assert require_refusal(site, host, new, "stop the whole site"), "its stores were converted"
-    site.launch(host)
+    site.boot(host)
     client.wait_for_service()
 
 
@@ -100,14 +100,14 @@ def start_with_a_straggler(site, old, new):
     for machine in machines:
         if machine[0] == "plant":  # whose proof does not outlive a kill, in any release
             continue
-        site.launch(machine)
+        site.boot(machine)
         time.sleep(delays.uniform(1, 1.1))  # it has asked its peers for a second
         site.kill(machine)
     for machine in machines:
-        site.launch(machine)
+        site.boot(machine)
     eventually(lambda: all(site.log(one).count("Running") > 1 for one in machines), "a start")
     require_refusal(site, straggler, old, "install the same package")
-    site.launch(straggler)
+    site.boot(straggler)
 
 
 def require_sound_records(site):

@@ -78,7 +78,9 @@ def require_everything(client, said):
 
 def require_old_orders_can_be_undone(client, said):
     def status_of(path, turbine, token=None, **body):
-        return client.ask(0, path, {"turbines": [turbine]} | body, token=token)["status"]
+        answer = client.ask(0, path, {"turbines": [turbine]} | body, token=token)
+        print(path, answer["status"], answer["text"])
+        return answer["status"]
 
     if said["turbines"]["locks"]:
         for token in next(iter(said["tokens"])), None:  # erin's session, and the site token
@@ -143,7 +145,7 @@ def test_site(tidal, scratch, release):
         for machines in [GATEWAYS[0], PLANT, *site.hosts[:2]], [*site.hosts[2:], GATEWAYS[1]]:
             for machine in machines:
                 site.deploy(machine)
-                site.launch(machine)
+                site.boot(machine)
             eventually(lambda: all("Running" in site.log(one) for one in machines), "a start")
         require_everything(client, said)
         require_old_orders_can_be_undone(client, said)
@@ -165,9 +167,9 @@ def test_held(tidal, scratch, _release):
         for machine in site.addresses:
             site.deploy(machine)
         for machine in site.addresses.keys() - {GATEWAYS[1]}:
-            site.launch(machine)
+            site.boot(machine)
         eventually(lambda: facts.held_turbines(client) == TURBINES, "the hold to go on")
-        site.launch(GATEWAYS[1])
+        site.boot(GATEWAYS[1])
         client.wait_for_service()
         eventually(lambda: facts.held_turbines(client) == 0, "the hold to end")
         for gateway in 0, 1:

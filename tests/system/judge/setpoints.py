@@ -223,13 +223,14 @@ def first_commands_after_kills(turbine):
     on it, and so it may latch as unproven."""
     unsaved = sorted(row.cycle for row in turbine.commands if row.reason == "unsaved_run")
     starts = [begin for begin, _ in turbine.plant_kills + turbine.boots[1:]]
-    after_kills = ([n for n in unsaved if n >= begin - SLACK] for begin in starts)
-    return {
-        cycle
-        for cycles in after_kills
-        for cycle in cycles
-        if cycle <= cycles[0] + SLACK or cycle >= cycles[0] + GATEWAY_PATIENCE_CYCLES - SLACK
-    }
+    allowed = set()
+    for begin in starts:
+        if cycles := [n for n in unsaved if n >= begin - SLACK]:
+            checked, given_up = cycles[0] + SLACK, cycles[0] + GATEWAY_PATIENCE_CYCLES - SLACK
+            # The wait begins anew with each run.
+            end = min((later for later in starts if later > checked), default=cycles[-1]) + SLACK
+            allowed.update(n for n in cycles if n <= checked or given_up <= n <= end)
+    return allowed
 
 
 def status_is_true(turbine):
