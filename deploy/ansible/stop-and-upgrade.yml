@@ -27,10 +27,10 @@
 
     # A turbine that outlasted its controllers would latch a stop.
     - name: Stop the plants
-      ansible.builtin.systemd:
-        name: tidal-plant@{{ item.number }}
-        state: stopped
-      loop: "{{ tidal_parts | selectattr('kind', 'eq', 'plant') }}"
+      ansible.builtin.import_tasks: tasks/units.yml
+      vars:
+        units_state: stopped
+        units_of_parts: "{{ tidal_parts | selectattr('kind', 'eq', 'plant') }}"
 
     - name: Stop the rest of the site
       ansible.builtin.import_tasks: tasks/units.yml

@@ -3,4 +3,4 @@
   ansible.builtin.systemd:
     name: tidal-{{ item.kind }}@{{ item.number }}
     state: "{{ units_state }}"
-  loop: "{{ tidal_parts }}"
+  loop: "{{ units_of_parts | default(tidal_parts) }}"
