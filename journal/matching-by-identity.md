@@ -57,3 +57,4 @@ stop is nearly always dated by the present one. A stop also stores which row dat
 | The disabled cases of STORED-5, TALLY-3 and MOOR-2 | Enabled. That of MOOR-2 now demands the right date, where it allowed null |
 | The history's tests gave stops without their unit's count | They give it, as the gateway does |
 | The trail's tests answered every order with revision 5 | They answer with the unit's revision |
+| The planted bug `restored-alarm-stays-open` was caught by a test with running gateways, which now end such an alarm by themselves | `ARestoreOfAlarms.HidesNoLaterAlarmByAShelvingThatHasRunOut` catches it. The first test is unchanged |

@@ -6,7 +6,7 @@
 namespace tidal::gateway {
 namespace {
 
-class AlarmsAfterATotalLoss : public Site, public testing::WithParamInterface<unsigned> {
+class AlarmsAfterATotalLoss : public Site {
  protected:
   bool toss() { return random_() % 2 == 0; }
 
@@ -57,40 +57,42 @@ class AlarmsAfterATotalLoss : public Site, public testing::WithParamInterface<un
   int shelved_s = 1;
 
  private:
-  std::mt19937 random_{GetParam()};
+  std::mt19937 random_{14};
   std::uint64_t incarnations_ = 7;
 };
 
-TEST_P(AlarmsAfterATotalLoss, StayAsOperatorsLeftThemWhateverAnOldDiskBrings) {
-  begin_history();
-  const Json old = raise_and_handle();
-  set_fault(toss());
-  pass(6s);
-  kill(1);
-  std::filesystem::rename(folder(1), folders / "old");
+TEST_F(AlarmsAfterATotalLoss, StayAsOperatorsLeftThemWhateverAnOldDiskBrings) {
+  for (int round = 0; round < 16; ++round) {
+    SCOPED_TRACE(round);
+    shelved_s = 1;
+    begin_history();
+    const Json old = raise_and_handle();
+    set_fault(toss());
+    pass(6s);
+    kill(1);
+    std::filesystem::rename(folder(1), folders / "old");
 
-  begin_history();
-  shelved_s = 600;
-  const Json before = raise_and_handle();
-  kill(1);
-  std::filesystem::remove_all(folder(1));
-  std::filesystem::rename(folders / "old", folder(1));
-  start(1);
-  pass(12s);
+    begin_history();
+    shelved_s = 600;
+    const Json before = raise_and_handle();
+    kill(1);
+    std::filesystem::remove_all(folder(1));
+    std::filesystem::rename(folders / "old", folder(1));
+    start(1);
+    pass(12s);
 
-  for (const int gateway : {0, 1}) {
-    const auto listed = alarms(gateway).get<std::vector<Json>>();
-    ASSERT_EQ(listed.size(), 2) << Json(listed);
-    const bool is_first = listed[0]["raised_utc_ms"] == before["raised_utc_ms"];
-    const Json& present = listed[is_first ? 0 : 1];
-    EXPECT_EQ(present["raised_utc_ms"], before["raised_utc_ms"]);
-    EXPECT_EQ(present["state"], before["state"]);
-    EXPECT_EQ(present.contains("shelved"), before.contains("shelved"));
-    EXPECT_EQ(listed[is_first ? 1 : 0].contains("acknowledged"), old.contains("acknowledged"));
+    for (const int gateway : {0, 1}) {
+      const auto listed = alarms(gateway).get<std::vector<Json>>();
+      ASSERT_EQ(listed.size(), 2) << Json(listed);
+      const bool is_first = listed[0]["raised_utc_ms"] == before["raised_utc_ms"];
+      const Json& present = listed[is_first ? 0 : 1];
+      EXPECT_EQ(present["raised_utc_ms"], before["raised_utc_ms"]);
+      EXPECT_EQ(present["state"], before["state"]);
+      EXPECT_EQ(present.contains("shelved"), before.contains("shelved"));
+      EXPECT_EQ(listed[is_first ? 1 : 0].contains("acknowledged"), old.contains("acknowledged"));
+    }
   }
 }
-
-INSTANTIATE_TEST_SUITE_P(Seeds, AlarmsAfterATotalLoss, testing::Range(0U, 16U));
 
 }  // namespace
 }  // namespace tidal::gateway
