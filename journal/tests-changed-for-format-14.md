@@ -75,6 +75,7 @@ The test kept no answer, so the cause is unknown. It now prints each one. Five r
 | `CanBeForcedFromTheNewestDiskThoughThatCannotSave` has other times | As strict. The old times needed format 12, and it now tries 60 and demands that some need the force. |
 | `ThatIsTheSameInTwoReplicasBeforeTheirStepsMakesNoPair` has a law that ignores its sensors | As strict about the flipped bit. The test was wrong, since a missed cycle changes the sensors. |
 | The roll from the last release, and `StartsUnderTheLastRelease` | Went with the roll. The planned stop is tested from the real release under load. |
+| deploy/check-upgrade demands that the plant stops first | Stricter. |
 | The fixtures' history is asked for a second longer, and a restart must end a shelving | As strict. Every old value is still demanded. |
 | `InTheFirstFormatLoseNoWitnessedOrderThroughALinkOfDescent` is deleted | **Weaker.** No history now has both links of descent and unmarked joins, which a site that comes from format 12 can have. |
 | `ForLimitsThatAnEarlierRunSavedUnderOtherRatings` doubles the rating | As strict. A trial has the halved one. |
@@ -84,6 +85,7 @@ The test kept no answer, so the cause is unknown. It now prints each one. Five r
 | Change | Verdict |
 |---|---|
 | The tests of alarms write named events; shelving covers no later stop; three disabled cases are enabled | As strict or stricter. One late alarm may take a review of 100 ms to end. |
+| The tests of the history and the trail give the unit's count and revision; the console awaits the stop before it exports | As strict. MOOR-2's test no longer accepts null. |
 | The tests of energy name runs, and exchange whole logs | As strict, with the same bounds. Three wait 100 ms for the next reading. |
 | In two tests of a loss that only one gateway could charge, the other starts 30 s later | **Weaker,** by [design](energy-by-identity.md). The longer watcher now decides, so a cause that only the other knew is not kept. No energy depends on it. |
 | The random test of energy allows all that was ever made as its upper bound | Wide, but the test is new and replaces no tighter one. It demands the exact sum without old disks and wrong clocks, and the exact observed energy always. With either fault, a small double count in a gap could pass. |
@@ -99,7 +101,7 @@ The test kept no answer, so the cause is unknown. It now prints each one. Five r
 
 ## Planted bugs
 
-bugs.toml keeps its 105. Of the 467 in mended.toml, nine are gone and five name another test, and 33 are new. The other edits only follow the code.
+bugs.toml keeps its 105. Of the 467 in mended.toml, nine are gone and six name another test. Over 30 are new. The other edits only follow the code.
 
 | Gone, or pointed elsewhere | Verdict |
 |---|---|
@@ -107,6 +109,7 @@ bugs.toml keeps its 105. Of the 467 in mended.toml, nine are gone and five name 
 | `speed-alarm-ends-before-the-brake`, `an-order-is-stored-with-no-rate` | Went with their mechanisms and their tests. |
 | `meter-at-zero-taken-for-none`, `outvoted-clock-revives-a-session`, `restart-ends-a-dispute` | Went with their mechanisms. Their tests stay, but no planted bug shows that they can still fail. |
 | `current-leaves-out-the-energy` | **Weaker.** It is caught by a test with a broken file, and no longer by `OutlivesDisksThatAreReplacedInTurnAsSoonAsEachIsCurrent`. |
+| `restored-alarm-stays-open` | The same edit. A test of the restore alone catches it, and no longer the one with four gateways, whose demands are unchanged. |
 | `repeated-cycles-fill-a-gap`, `old-meter-counts-again`, `a-date-ahead-is-believed`, `another-confirmation-hides-a-lost-latch` | The same faults in the new code, caught by other tests. |
 
 ## Promises
@@ -114,6 +117,7 @@ bugs.toml keeps its 105. Of the 467 in mended.toml, nine are gone and five name 
 | New exception or assumption | Verdict |
 |---|---|
 | P6 and P15: the device latches its own faults, and a proof from a disk needs every gateway | Designed, and in the changelog. |
+| P8: blades that were turning into the flow first reverse | The simulated drive now lags, as a real one always did. The checker allows a little more than this says. |
 | R1, R4, D1, O15, C2, G2, G6 and X2 | Designed, and in the changelog. [The list of weaker promises](../tests/system/PROMISES.md#weaker-than-in-an-earlier-release) lacked all but G6, and now has them. |
 | X1 in waves far worse than the last, and R3's frozen speed | Designed, but the changelog did not name them at this reading. |
 | One bit flipped in two copies of a library's constants | It narrows a bug that was open. P13 now names it. |

@@ -328,8 +328,8 @@ class AnUnprovenStop(unittest.TestCase):
     def test_comes_only_at_the_start_or_the_end_of_each_runs_wait_for_the_gateways(self):
         runs = [range(100, 300), range(1000, 1510)]
         turbine = Turbine(0, plant_kills=[(run.start - 50, run.start) for run in runs])
-        for cycle in (cycle for run in runs for cycle in run):
-            turbine.commands.append(Command(cycle, cycle, 30, 0, "control", False, "unsaved_run", 90.0, 0))
+        refused = "control", False, "unsaved_run"
+        turbine.commands = [Command(n, n, 30, 0, *refused, 90.0, 0) for run in runs for n in run]
         allowed = setpoints.first_commands_after_kills(turbine)
         self.assertEqual(allowed & {100, 200, 1000, 1200, 1505}, {100, 1000, 1505})
 
