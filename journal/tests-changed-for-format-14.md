@@ -122,3 +122,12 @@ bugs.toml keeps its 105. Of the 467 in mended.toml, nine are gone and six name a
 | X1 in waves far worse than the last, and R3's frozen speed | Designed, but the changelog did not name them at this reading. |
 | One bit flipped in two copies of a library's constants | It narrows a bug that was open. P13 now names it. |
 | LISTED-7, -13, -15, -19 and -66, and STORED-10, in docs/promises.md | No new weakness. These open bugs are now stated where they apply. |
+
+## Changed after that reading
+
+| Test | Change |
+|---|---|
+| `SharedCores.BlameNoSurvivorThatWasShed` | It tested a rule of the checker, but needed a cold start that fails for some seeds in every build, and its seed became one of those. The scenario is now the case of [SEED-8](bugs/seed-8.md). `P6WithTwoDead.ExcusesASurvivorOnlyIfItSteppedAfterTheWatchdogsStop` holds the rule, from both sides. |
+| `interface_test.py` | The times of setpoints may be null only in a scenario without operators. A site-wide order is counted as saved, but has a figure of its own. |
+| The judge's claim of a key | It looked for the lowest turbine among its own share of the turbines, and failed where the answer named another. |
+| `HasNoRoomForARestartWhile…`, the reversal in `blades.cpp`, and links of descent with unmarked joins | Each was made stricter, as the reading asked. |

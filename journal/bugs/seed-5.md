@@ -10,6 +10,6 @@
 
 **Fix:** The rule passes over a survivor whose own record shows that it stepped that cycle only after the stop. The limit of five cycles until the stop is judged as before.
 
-**Test:** `SharedCores.BlameNoSurvivorThatWasShed`. The planted bug `survivor-asks-for-no-stop` is still caught.
+**Test:** `P6WithTwoDead.ExcusesASurvivorOnlyIfItSteppedAfterTheWatchdogsStop`. The planted bug `survivor-asks-for-no-stop` is still caught.
 
 **Cost:** none

@@ -170,7 +170,11 @@ TEST_F(BlackBoxTest, HasNoRoomForARestartWhileItCouldLoseAnUnheardStop) {
   }
   EXPECT_GT(waits, 0);
   heard.merge(run(2500));
-  EXPECT_TRUE(std::ranges::includes(heard, recorded));
+  const auto is_of_the_slow_lead_in = [&](std::uint64_t each) {
+    return each % 100 == 0 && !recorded.contains(each);
+  };
+  std::erase_if(heard, is_of_the_slow_lead_in);
+  EXPECT_EQ(heard, recorded);
 }
 
 TEST_F(BlackBoxTest, LosesNothingOfStopsThatComeOneUponAnother) {

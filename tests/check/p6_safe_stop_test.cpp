@@ -52,6 +52,19 @@ TEST_F(P6WithTwoDead, LeavesTheStopToTheWatchdogOnlyIfNobodyIsLeft) {
   EXPECT_EQ(broken(), "");
 }
 
+// A survivor that its host has shed steps the cycle only when the watchdog has already acted.
+TEST_F(P6WithTwoDead, ExcusesASurvivorOnlyIfItSteppedAfterTheWatchdogsStop) {
+  const auto is_blamed = [&] { return broken().find("P6") != std::string::npos; };
+  idle(3);
+  add(0, 9ms, Stepped{.cycle = cycle});
+  Entry& step = entries.back();
+  stop(CommandKind::watchdog);
+  idle(5);
+  EXPECT_TRUE(is_blamed());
+  step.at += 2ms;
+  EXPECT_FALSE(is_blamed());
+}
+
 TEST_F(P6WithTwoDead, BreaksWhenTheStopComesLoose) {
   idle(2);
   stop(CommandKind::safe_stop);

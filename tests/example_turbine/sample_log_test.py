@@ -15,7 +15,7 @@ LEARNER = 3
 
 class LogCase(unittest.TestCase):
     def setUp(self):
-        self.log = SampleLog(50, RUN.incarnation)
+        self.log = SampleLog(50, RUN.incarnation, saved_by=0)
         self.entry_bytes, self.may_ride_through = 40, False
         self.log.append(100, b"", False)
 

@@ -183,7 +183,7 @@ class RandomHistory {
     // those only the latest. So it may not reach an entry that is older than that check.
     const GenerationId taken_in = at.witness.entry(0).taken_in.generation;
     const std::size_t age = cold_starts_ - static_cast<std::size_t>(taken_in);
-    const bool follows_every_link = keeps_links_;
+    const bool follows_every_link = keeps_links_ && marks_joins_;
     may_object_ |= !follows_every_link && taken_in != GenerationId{} && taken_in != at.checked &&
                    age > limits::ancestors - (count_ - 1U);
     expect(may_object_ || !at.witness.objects(0), "an objection, though no disk went back");
@@ -434,6 +434,10 @@ TEST(RandomHistories, WithUnmarkedJoinsLoseNoWitnessedOrderAndHoldNoSoundUnit) {
 
 TEST(RandomHistories, WithLinksOfDescentHoldNoSoundUnitHoweverOldAGatewaysDiskIs) {
   search_histories(/*keeps_links=*/true);
+}
+
+TEST(RandomHistories, WithUnmarkedJoinsLoseNoWitnessedOrderThroughALinkOfDescent) {
+  search_histories(/*keeps_links=*/true, /*marks_joins=*/false);
 }
 
 }  // namespace

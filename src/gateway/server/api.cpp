@@ -40,8 +40,7 @@ HttpResponse console_response(const ArrayConfig& config) {
 }  // namespace
 
 Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
-    : gateway_(gateway),
-      setup_(std::move(setup)),
+    : setup_(std::move(setup)),
       ledgers_(loop, setup_.folder, ledger_setup(setup_, gateway.formats().newest)),
       counted_answers_(loop, ledgers_),
       trail_(

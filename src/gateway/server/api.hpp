@@ -84,7 +84,6 @@ class Api {
  private:
   [[nodiscard]] bool is_disk_failing();
 
-  Gateway& gateway_;
   ApiSetup setup_;
   Ledgers ledgers_;
   CountedAnswers counted_answers_;

@@ -13,8 +13,8 @@ namespace tidal::lab {
 namespace {
 
 constexpr std::int32_t feathered_mdeg = 90'000;
-constexpr std::int32_t settled_mdeg =
-    10;  // from feather, within which a drive may move less than a count
+// This near to feather, a drive may move less than a count in a cycle.
+constexpr std::int32_t settled_mdeg = 10;
 
 // The cycles in which the turbine obeyed a command that was decided under an order to stop, or
 // while its locks awaited confirmation.
@@ -87,7 +87,9 @@ void check_blades(const AnalyzedRun& run, Findings& findings) {
       if (index - first < 2 * lag) return;
       const std::int32_t from = samples[index - 1 - lag].sensors.pitch_mdeg;
       const std::int32_t to = next.sensors.pitch_mdeg;
-      const bool is_reversing = index - first < 2 * lag + reversal_cycles &&
+      const auto reach = static_cast<std::int64_t>(2 * lag + reversal_cycles);
+      const bool is_reversing = intersects(let_run, through(last.cycle - reach - 1, last.cycle)) &&
+                                index - first < 2 * lag + reversal_cycles &&
                                 to >= samples[first - 1].sensors.pitch_mdeg - overrun_mdeg;
       const bool is_settling = to == from && to >= feathered_mdeg - settled_mdeg;
       findings.expect(to > from || is_settling || is_reversing, promise, last.cycle,

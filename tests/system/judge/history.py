@@ -207,9 +207,10 @@ def add_key_claim(turbines, clock, request, attempts):
         return
     answers = [json.loads(attempt["text"] or "{}") for attempt in attempts]
     named = [answer["key_claim"]["turbine"] for answer in answers if "key_claim" in answer]
-    arbiter = min(named, default=min(turbines))
+    arbiter = min(named, default=0)
     is_unknown = any(attempt["status"] in (NO_ANSWER, 503, 504) for attempt in attempts)
-    if request["body"]["turbines"] == [arbiter] or not (named or is_unknown):
+    is_elsewhere = arbiter not in turbines  # each judge has only some of the turbines
+    if is_elsewhere or request["body"]["turbines"] == [arbiter] or not (named or is_unknown):
         return
     sent = clock.cycle(arbiter, min(attempt["sent"] for attempt in attempts))
     got = clock.cycle(arbiter, max(attempt["got"] for attempt in attempts))
