@@ -35,7 +35,26 @@ The test shuts a library down at three rates, and interrupts that at three momen
 What is left:
 
 - A library that only takes away torque, or parks below 30°, cannot be told from one that curtails.
-- A library's state is not on disk. If its unit begins a new run after the shutdown has begun and before it is found, the library starts afresh.
+- A record that comes after five seconds with no move of pitch or torque is lost if the turbine stops meanwhile.
+- A restart during a shutdown undoes it, as told below.
+
+## Records during a stop
+
+At first the check read only the pitch, and so lost a brake, contactor or safety record that came during Tidal's own stop ([SHORE-10](bugs/shore-10.md)). Reading them is not enough, since a ramp of the torque
+before the record may outlast the five seconds. So the check also goes on while the torque falls. The test has three records, ramps of 2, 20 and 120 s, and the five interruptions. Before the fix, 24 of its 45 runs failed.
+
+A regulator's torque falls too when it is shown a slow rotor. In closed loop at 500, 250 and 50 kW, the example library now passes after 10 s, and ROSCO after 5 or 10 s. The rotor is at rest after 7 to 8 s.
+
+## A restart during a shutdown
+
+This is open ([SHORE-11](bugs/shore-11.md)). These were reasoned, and none was built.
+
+| Option | Why it is not enough |
+|---|---|
+| Latch whenever a running library's state is lost | No healthy turbine under a library would come back by itself after a restart of its plant. |
+| Recognise the shutdown sooner, from a slow rotor under a rising pitch | It would find a library that parks at 70°, but the first seconds of any shutdown still look like regulation. |
+| Check the old state before a new run erases it | That takes 500 calls or more for each turbine, within the search for a base. After a cold start there is no old state. |
+| Save the library's state in an orderly stop, and carry it into each base | With the check above, this is the likeliest way to end the whole kind. It needs new stores and frames, and still a rule for a crash of all three replicas. |
 
 ## Long runs
 

@@ -4,7 +4,7 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-45 are open. Of those, 4 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+46 are open. Of those, 4 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
 ## Open: tried, and not fixed in full (38)
 
@@ -50,7 +50,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - 400 turbines under ROSCO, which 3bddfc9d nearly carried, now stop without any fault ([TOLL-1](toll-1.md))
 - Five promises are weaker than in 793f886a, and are neither restored nor accepted ([WEAKER-1](weaker-1.md))
 
-## Open: not reached (7)
+## Open: not reached (8)
 
 **Found since the audit**
 - After forced starts, a unit can stay blocked as `disks_disagree` ([LISTED-27](listed-27.md))
@@ -59,9 +59,10 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A host that catches up fills a station's link, and latches all its turbines ([PRESS-2](press-2.md), no test yet)
 - After three steps of a rotation without a reload, the manual's remedy fails ([QUAY-5](quay-5.md))
 - A host's return costs cycles on busy cores, where its absence cost none ([SEED-6](seed-6.md))
+- A plant's restart undoes a library's shutdown that has yet to be found ([SHORE-11](shore-11.md))
 - After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
 
-## Fixed (918)
+## Fixed (919)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -905,6 +906,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - An export limit with a very fast ramp raises `export_exceeded` for a farm that obeys it ([SHIFT-5](shift-5.md))
 - History gives the mean of an earlier span than was asked for ([SHIFT-6](shift-6.md))
 - Tidal undoes a library's own shutdown ([SHORE-1](shore-1.md))
+- A library's records are ignored once Tidal has begun a stop ([SHORE-10](shore-10.md))
 - The check passes a pitch demand whose words are swapped ([SHORE-2](shore-2.md))
 - Under individual pitch, blade 1's swing is added to every blade ([SHORE-3](shore-3.md))
 - A library's log overwrites its own records ([SHORE-4](shore-4.md))

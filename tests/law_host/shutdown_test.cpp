@@ -46,6 +46,35 @@ class LatchingDiscon final : public Discon {
   DisconDemand demand_;
 };
 
+// Once it is told to, it leaves the blades alone, ramps the torque away, and then sets one record.
+class UnloadingDiscon final : public Discon {
+ public:
+  UnloadingDiscon(DisconRecord last_word, Duration ramp) : last_word_(last_word), ramp_(ramp) {}
+
+  [[nodiscard]] Hash identity() const override { return {}; }
+  DisconOutcome call(std::span<const DisconRecord> /*inputs*/,
+                     std::span<DisconRecord> outputs) override {
+    if (is_latched) ramped_ = std::min<Duration>(ramped_ + 10ms, ramp_);
+    answer(outputs, {2, 8'300 * (1 - in_s(ramped_) / in_s(ramp_))});
+    if (ramped_ == ramp_)
+      *std::ranges::find(outputs, last_word_.number, &DisconRecord::number) = last_word_;
+    return {};
+  }
+  [[nodiscard]] Bytes state() const override { return as_bytes(std::span{&ramped_, 1}); }
+  bool restore(Bytes /*state*/) override {
+    ramped_ = 0ns;
+    is_latched = false;
+    return true;
+  }
+
+  bool is_latched = false;
+
+ private:
+  DisconRecord last_word_;
+  Duration ramp_;
+  Duration ramped_{};
+};
+
 // It holds a fault as a unit does.
 struct Turbine {
   explicit Turbine(Discon& library) : law(library, 10ms) {}
@@ -108,6 +137,23 @@ TEST(ALibrarysShutdown, LatchesAStopWhateverInterruptsIt) {
         turbine.run_for(30s);
         library.is_latched = true;
         turbine.run_for(after);
+        interrupt(turbine);
+        expect_to_be_down_for_good(turbine);
+      }
+    }
+  }
+}
+
+TEST(ALibrarysShutdown, ByARecordLatchesAStopWhateverInterruptsTheRampBeforeIt) {
+  for (const auto& [name, interrupt] : interruptions) {
+    for (const DisconRecord last_word : {DisconRecord{35, 0}, {36, 1}, {98, 1}}) {
+      for (const Duration ramp : {2s, 20s, 120s}) {
+        SCOPED_TRACE(testing::Message() << name << ", " << last_word.number << ", " << in_s(ramp));
+        UnloadingDiscon library{last_word, ramp};
+        Turbine turbine{library};
+        turbine.run_for(30s);
+        library.is_latched = true;
+        turbine.run_for(1s);
         interrupt(turbine);
         expect_to_be_down_for_good(turbine);
       }

@@ -156,7 +156,17 @@ struct LibraryLaw::LibraryRun {
   ShutdownCheck check;
   std::uint8_t has_connected;  // it has had the contactor closed
   std::uint8_t is_ending;      // the turbine may not generate until the library has begun afresh
-  std::array<std::uint8_t, 2> unused;
+  std::array<std::uint8_t, 6> unused;
+
+  // Says how the library's records stop the turbine, if they do. It may keep the contactor open
+  // until the rotor has reached its own cut-in speed.
+  std::string_view stop_in(const DisconAnswer& answer) {
+    if (!answer.stop.empty()) return answer.stop;
+    if (!answer.is_contactor_open) has_connected = 1;
+    if (answer.is_contactor_open && has_connected != 0)
+      return "it shut the turbine down, by opening the contactor (record 35)";
+    return {};
+  }
 };
 
 LawStep LibraryLaw::step(const LawInput& given) {
@@ -221,22 +231,18 @@ DisconAnswer LibraryLaw::regulate(LibraryRun& run, const LawInput& input,
   DisconAnswer answer = ask(*library_, {input.sensors, input.ratings, cycle_, ++run.calls,
                                         input.signals, commanded_pitch_deg});
   if (answer.has_failed()) return answer;
-  if (!answer.stop.empty()) return shut_down(answer.stop);
+  if (const std::string_view stop = run.stop_in(answer); !stop.empty()) return shut_down(stop);
   if (answer.demand.pitch_deg >= stopping_pitch_deg &&
       input.sensors.rotor_speed_urad_s < input.ratings.speed_urad_s / 2) {
     return shut_down("it shut the turbine down, by feathering the blades");
   }
-  // A library may keep the contactor open until the rotor has reached its own cut-in speed.
-  if (answer.is_contactor_open && run.has_connected != 0)
-    return shut_down("it shut the turbine down, by opening the contactor (record 35)");
   if (answer.is_contactor_open) answer.demand.torque_nm = 0;
-  run.has_connected = answer.is_contactor_open ? 0 : 1;
   run.pitch_deg = within_travel(answer.demand.pitch_deg);
   if (has_run_out(run.calls, answer.outcome)) run.is_ending = 1;
   return answer;
 }
 
-// The answer has no demand, since none of what the library now asks for is obeyed.
+// The answer has no demand, since all that is now obeyed of the library is a shutdown.
 DisconAnswer LibraryLaw::end_run(LibraryRun& run, const LawInput& input) {
   if (run.is_ending == 0) return {};
   if (run.calls == 0) {
@@ -248,8 +254,11 @@ DisconAnswer LibraryLaw::end_run(LibraryRun& run, const LawInput& input) {
   const DisconAnswer answer = ask(
       *library_, {shown, input.ratings, cycle_, ++run.calls, {input.signals.table}, run.pitch_deg});
   if (answer.has_failed()) return answer;
+  if (const std::string_view stop = run.stop_in(answer); !stop.empty()) return shut_down(stop);
   const double before_deg = std::exchange(run.pitch_deg, within_travel(answer.demand.pitch_deg));
-  const LibraryIntent intent = run.check.observe(before_deg, run.pitch_deg, cycle_);
+  const double load = std::clamp(answer.demand.torque_nm, 0.0, input.ratings.peak_torque_nm()) /
+                      input.ratings.torque_nm;
+  const LibraryIntent intent = run.check.observe(before_deg, run.pitch_deg, load, cycle_);
   if (intent == LibraryIntent::to_stop)
     return shut_down("it shut the turbine down, and would not turn the blades back to the flow");
   if (intent == LibraryIntent::to_run) {
