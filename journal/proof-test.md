@@ -26,6 +26,14 @@ A switch that is wired only to a register protects nothing. So the test goes on 
 ## What the record is tied to
 
 A hash of the map's text would send someone to the sensors for a new comment or rating. The record holds for the device's address and each signal's register and encoding, or a library's code and settings.
-It lives on the plant's disk, and a copy beside the map counts too, so that a dead disk needs no diver. A test that is begun cancels both, or a failed one would be forgotten at the next start.
+The turbine's number is in the hash too, since two turbines may have the same map. A test that is begun cancels the record, or a failed one would be forgotten at the next start.
+
+It lives only on the plant's disk. At first a copy beside the map counted too, so that a dead disk needed no diver. But the cancellation died with that disk, and a turbine that had failed ran again ([PROOF-1](bugs/proof-1.md)).
+An old disk still does that ([PROOF-2](bugs/proof-2.md)).
+
+| Test that went with the copy | Test that holds its behaviour |
+|---|---|
+| `AProofRecord.BesideTheMapOutlivesTheDiskButNotATestThatIsBegun` | `AProofRecord.IsCancelledByATestThatIsBegunUnderAnyWiring` |
+| the step `a_copied_record_holds_for_its_map_and_no_other` | `a_record_holds_for_its_map_and_only_on_the_plants_disk`, which has the same remapping, and also demands that a copy counts for nothing |
 
 It has been tried only against mock PLCs. It cannot see a later change inside the device.

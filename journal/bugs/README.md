@@ -4,9 +4,9 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-45 are open. Of those, 4 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+46 are open. Of those, 4 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
-## Open: tried, and not fixed in full (38)
+## Open: tried, and not fixed in full (39)
 
 **Starting, moving and maintaining**
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3, LISTED-38](noise-3.md))
@@ -42,6 +42,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - Old disks can drop a lock that was never `saved`, and a seventh holder displaces the oldest ([LISTED-66](listed-66.md))
 - The documents disagree with each other ([LISTED-68](listed-68.md))
 - Orders that are saved after a start was forced during a move can be lost ([LISTED-7](listed-7.md))
+- A plant's old disk lets a turbine run that has failed its proof test ([PROOF-2](proof-2.md))
 - With 400 turbines under ROSCO, one 32-core machine breaks P4 and P7 ([ROSCO-1, LISTED-39](rosco-1.md))
 - Short stalls of the machine grow into safe stops ([SCALE-2](scale-2.md))
 - Near capacity, pauses of 50 ms latch turbines ([SCALE-3](scale-3.md))
@@ -61,7 +62,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A host's return costs cycles on busy cores, where its absence cost none ([SEED-6](seed-6.md))
 - After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
 
-## Fixed (918)
+## Fixed (921)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -455,6 +456,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A device that is as slow as the manual allows swings its turbine above a power limit ([LOOP-1](loop-1.md))
 - A pitch that reads 1.1° to 2° high is called stuck in the second start ([LOOP-2](loop-2.md))
 - Waves that outrun the pitch take a farm over its export limit ([LOOP-3](loop-3.md))
+- A spare starts on another machine's disk, and marks it as its own ([MARKER-1](marker-1.md))
 - After a restore, a safe stop's alarm can never be acknowledged ([MENDED-1](mended-1.md))
 - The last release's `tidal` cannot finish "Replace a dead host" at this build's gateways ([MENDED-10](mended-10.md))
 - A shelved flood leaves the shelf when its last turbine is restarted ([MENDED-11](mended-11.md))
@@ -853,6 +855,8 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - The word "off" cannot be read on a turbine in a safe stop ([PROMPT-7](prompt-7.md))
 - A stop during a restore makes it ask for a repeat, which undoes the stop ([PROMPT-8](prompt-8.md))
 - Behind a proxy, five right logins at once get two 429s ([PROMPT-9](prompt-9.md))
+- A copied record lets a turbine run that has failed its proof test ([PROOF-1](proof-1.md))
+- The proof test's last step has no speed limit ([PROOF-3](proof-3.md))
 - A restore onto a rebuilt site exits with 0 and drops the backup's energy ([QUAY-1](quay-1.md))
 - A gateway is `current` without restored energy, which is then lost with the other's disk ([QUAY-2](quay-2.md))
 - A period in which the clocks were set back is never copied, so new disks lose it ([QUAY-3](quay-3.md))

@@ -200,6 +200,27 @@ TEST(TheProofTest, FailsASwitchThatOnlyTellsTidal) {
   }
 }
 
+TEST(TheProofTest, KeepsItsSpeedLimitWhileItWaitsForTheDeviceToStop) {
+  UntestedTurbine turbine{{}, 1.0};
+  turbine.rig.does_switch_stop_the_rotor = false;
+  ASSERT_EQ(turbine.follow_steps(trip_switch).step, trip_switch);
+  DeviceRig& rig = turbine.rig;
+  const auto is_slow = [&] {
+    return rig.rotor.speed_rad_s() < 0.11 * reference_model.speed_rad_s();
+  };
+  const auto is_fast = [&] {
+    return rig.rotor.speed_rad_s() > 0.19 * reference_model.speed_rad_s();
+  };
+  ASSERT_TRUE(rig.run_until(is_slow, 1min) && rig.run_until(is_fast, 1min));
+  rig.has_switch_tripped = true;
+  rig.flow_factor = 2.9 / 2.3;
+  ASSERT_TRUE(rig.run_until([&] { return turbine.progress().is_over(); }, 2min));
+  EXPECT_EQ(turbine.progress().step, await_own_stop);
+  EXPECT_EQ(turbine.progress().failure, ProofFailure::too_fast);
+  turbine.expect_the_device_to_park_it();
+  EXPECT_LT(rig.top_speed_rad_s, 0.6 * reference_model.speed_rad_s());
+}
+
 TEST(TheProofTest, FailsASwitchThatDoesNotLatch) {
   UntestedTurbine turbine;
   turbine.follow_steps(await_own_stop);

@@ -107,6 +107,31 @@ TEST(APlantsFolder, IsRefusedAndLeftInPlaceIfItIsAnotherSites) {
   EXPECT_TRUE(exists(data / "plant-0" / "store"));
 }
 
+TEST(ASpare, TakesItsOwnDiskWithOrWithoutItsMarkerButNoOtherMachines) {
+  ArrayConfig config = with_loopback_spares(loopback_config(1, 3), 2);
+  const Schedule schedule = plan(config);
+  const ScratchFolder data;
+  const auto launch_of = [&](HostId host, std::uint32_t site_id) {
+    return LaunchPlan{
+        .schedule = schedule, .share = {.hosts = {host}}, .data = data.path(), .site_id = site_id};
+  };
+  const LaunchPlan spare = launch_of(3, 7);
+  EXPECT_TRUE(awaits_its_disk(spare));
+  std::ofstream{data / "run.json"} << "{}";
+  EXPECT_FALSE(awaits_its_disk(spare)) << "an earlier release left no marker";
+  initialize_data_folder(launch_of(3, 0));
+  EXPECT_FALSE(awaits_its_disk(spare)) << "the site has been given an id since";
+
+  for (const HostId other : {HostId{0}, HostId{4}}) {
+    remove_all(data / "initialized");
+    initialize_data_folder(launch_of(other, 7));
+    mark_own_disk(spare);
+    EXPECT_TRUE(awaits_its_disk(spare)) << other;
+  }
+  initialize_data_folder(spare);
+  EXPECT_FALSE(awaits_its_disk(spare));
+}
+
 TEST_F(AGatewaysFolder, IsKeptWhenAnEarlierGatewayIsTakenOut) {
   fill("gateway-1");
   config.gateways.erase(config.gateways.begin());

@@ -157,15 +157,19 @@ def a_map_with_signals_that_the_site_lacks_is_refused_with_the_remedy(site: Real
     assert "maps/0.toml" in log and sections_in(log) == site.declare_signals(), log
 
 
+def demand_that_a_restart_leaves_it_untested(site: RealSite, turbine: int) -> None:
+    site.wait_for_stop(turbine, "untested")
+    first = site.stop_of(turbine)
+    assert "tidal-turbine test" in first["reason"], first
+    site.ask("restart", "--turbine", turbine)
+    site.wait_for("a new stop", lambda: site.stop_of(turbine).get("since", 0) > first["since"])
+    assert site.stop_of(turbine)["cause"] == "untested"
+
+
 def no_restart_moves_an_untested_turbine(site: RealSite) -> None:
     site.start()
     for turbine, device in enumerate(site.devices):
-        site.wait_for_stop(turbine, "untested")
-        first = site.stop_of(turbine)
-        assert "tidal-turbine test" in first["reason"], first
-        site.ask("restart", "--turbine", turbine)
-        site.wait_for("a new stop", lambda: site.stop_of(turbine).get("since", 0) > first["since"])
-        assert site.stop_of(turbine)["cause"] == "untested"
+        demand_that_a_restart_leaves_it_untested(site, turbine)
         assert device.register(IS_ALONE) and device.ask("get holding 100 4") == "9000 0 1 0"
 
 
@@ -254,12 +258,10 @@ def a_power_failure_with_a_warning_needs_nobody(site: RealSite) -> None:
     site.wait_for_service(0)
 
 
-def a_copied_record_holds_for_its_map_and_no_other(site: RealSite) -> None:
+def a_record_holds_for_its_map_and_only_on_the_plants_disk(site: RealSite) -> None:
     data, maps = site.home(PLANT) / "data/plant-0-real", site.home(PLANT) / "maps"
     tested = (maps / "1.toml").read_text()
     site.devices[1].ask("set holding 11 1")
-    for turbine in 0, 1:
-        shutil.move(data / f"tested-{turbine}", maps / f"{turbine}.tested")
 
     def restart_with(text: str) -> None:
         site.services[PLANT].terminate()
@@ -271,6 +273,13 @@ def a_copied_record_holds_for_its_map_and_no_other(site: RealSite) -> None:
     site.wait_for_service(1, restarting="bad_sensor")
     restart_with(tested.replace("address = 10\n", "address = 11\n"))
     site.wait_for_stop(1, "untested")
+
+    # A copy cannot know of a test that has failed since, so it must not stand in for the disk's.
+    shutil.move(data / "tested-1", maps / "1.tested")
+    restart_with(tested)
+    site.wait_for("its replicas", lambda: site.status(1).get("whole_replicas") == 3)
+    demand_that_a_restart_leaves_it_untested(site, 1)
+    shutil.move(maps / "1.tested", data / "tested-1")
     restart_with(tested)
     site.wait_for_service(1, restarting="untested")
 
@@ -332,7 +341,7 @@ STEPS = [
     new_keys_need_no_restart,
     a_crash_puts_no_waiting_map_in_force,
     a_power_failure_with_a_warning_needs_nobody,
-    a_copied_record_holds_for_its_map_and_no_other,
+    a_record_holds_for_its_map_and_only_on_the_plants_disk,
     a_dead_device_stops_only_its_own_turbine,
     a_leak_shows_though_a_sensor_had_stopped_the_turbine,
     a_leak_is_named_and_its_stop_recorded,

@@ -66,7 +66,10 @@ std::string reason_for(const ProofProgress& progress, const SignalSet& signals) 
     case ProofFailure::unsupervised: return "the command that supervises the test fell silent";
     case ProofFailure::alarm: return describe(progress.alarm, signals);
     case ProofFailure::too_fast:
-      return "the rotor passed half of its rated speed: test in a weaker flow";
+      return progress.step == ProofStep::await_own_stop
+                 ? "the rotor passed half of its rated speed though overspeed_switch had tripped: "
+                   "wire the switch so that it overrides every demand"
+                 : "the rotor passed half of its rated speed: test in a weaker flow";
     case ProofFailure::witness_stands_still: return why_the_witness_stood_still(progress.step);
     case ProofFailure::took_too_long:
       return fmt::format("this was not seen within {} minutes: {}", longest_step / 1min,
@@ -170,6 +173,8 @@ void ProofTest::judge_swing(const SwingEnd& end) {
 // The test goes on asking for a turning rotor, so that only the device can be what stops it.
 void ProofTest::await_own_stop(const ProofReadings& seen) {
   if (!seen.has_switch_tripped) return fail(ProofFailure::switch_does_not_latch);
+  const double speed_rad_s = std::max(seen.first_rad_s.value_or(0), seen.second_rad_s.value_or(0));
+  if (speed_rad_s > fastest * ratings_.speed_rad_s()) return fail(ProofFailure::too_fast);
   if (is_at_rest(seen)) return go_on();
   if (in_step_for_ > longest_motion()) fail(ProofFailure::device_does_not_stop);
 }

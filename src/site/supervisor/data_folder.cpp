@@ -27,9 +27,27 @@ std::set<fs::path> markers_of(const LaunchPlan& launch) {
 bool is_there(const fs::path& path) { return ::access(path.c_str(), F_OK) == 0; }
 bool is_missing(const fs::path& path) { return !is_there(path) && errno == ENOENT; }
 
+// The site's id is left out, since a site that had none may have been given one.
+bool is_marked_for_another_machine(const LaunchPlan& launch) {
+  const auto address_in = [](const fs::path& marker) {
+    const std::string name = marker.filename();
+    return name.substr(name.rfind('-') + 1);
+  };
+  const std::set<fs::path> own = markers_of(launch);
+  std::error_code error;
+  for (fs::directory_iterator marker{launch.data / os::markers_folder_name, error}, end;
+       marker != end; marker.increment(error)) {
+    if (std::ranges::count(own, address_in(marker->path()), address_in) == 0) return true;
+  }
+  return false;
+}
+
 // An idle spare has no process, so all that it has left on its disk is the description of its run.
+// Every machine's disk has that, and only the markers tell whose it is.
 bool has_own_data(const LaunchPlan& launch, const std::vector<ProcessSpec>& specs) {
-  if (specs.empty()) return is_there(launch.data / "run.json");
+  if (specs.empty()) {
+    return is_there(launch.data / "run.json") && !is_marked_for_another_machine(launch);
+  }
   return std::ranges::any_of(specs, [&](const ProcessSpec& spec) {
     return is_there(spec.data_folder) ||
            (spec.first().is_gateway() && renumbered_folder_of(spec, launch.schedule));

@@ -7,7 +7,8 @@
 //
 // A folder that holds the data of this machine's own processes is its disk as well, since only a
 // running service makes those. It is given the marker when the service starts. That is how the disk
-// of an earlier release gets one, and the disk of a machine whose address has changed.
+// of an earlier release gets one, and the disk of a machine whose address has changed. A spare
+// has no processes of its own, so it takes no disk that is marked with another address.
 #pragma once
 
 #include "site/supervisor/launch_plan.hpp"

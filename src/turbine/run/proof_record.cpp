@@ -35,8 +35,10 @@ std::string text_of(const DriverLibrary& library) {
   return text.str();
 }
 
-std::string wiring_of(const TurbineMap& map) {
-  std::string text = std::visit([](const auto& device) { return text_of(device); }, map.device);
+// Turbines may have the same map, if each one's device is at the same private address.
+std::string wiring_of(TurbineId turbine, const TurbineMap& map) {
+  std::string text = fmt::format("{}\n", turbine);
+  text += std::visit([](const auto& device) { return text_of(device); }, map.device);
   const SignalSet& signals = map.declared.signals;
   for (std::size_t channel = 0; channel < signals.channels(); ++channel) {
     const InputSignal* input = signals.input_at(channel);
@@ -48,26 +50,17 @@ std::string wiring_of(const TurbineMap& map) {
 
 }  // namespace
 
-ProofRecord::ProofRecord(const std::filesystem::path& data_folder,
-                         const std::filesystem::path& config_folder, TurbineId turbine,
+ProofRecord::ProofRecord(const std::filesystem::path& data_folder, TurbineId turbine,
                          const TurbineMap& map)
-    : file_(data_folder / fmt::format("tested-{}", turbine)),
-      copy_(map_file_in(config_folder, turbine).replace_extension(".tested")),
-      wiring_(wiring_of(map)) {}
+    : file_(data_folder / fmt::format("tested-{}", turbine)), wiring_(wiring_of(turbine, map)) {}
 
-bool ProofRecord::is_passed() const {
-  const std::string own = result_in(file_);
-  return (own.empty() ? result_in(copy_) : own) == "passed";
-}
-
-// It is empty if the file is absent, unreadable, or about another wiring.
-std::string ProofRecord::result_in(const std::filesystem::path& file) const try {
-  std::istringstream words{read_text_file(file)};
+bool ProofRecord::is_passed() const try {
+  std::istringstream words{read_text_file(file_)};
   std::string result;
   std::string wiring;
-  return words >> result >> wiring && wiring == wiring_ ? result : "";
+  return words >> result >> wiring && result == "passed" && wiring == wiring_;
 } catch (const InputError&) {
-  return "";
+  return false;
 }
 
 bool ProofRecord::write(std::string_view result) const {

@@ -1,6 +1,10 @@
-// The record that a turbine has passed its proof test. It holds for one *wiring*: the device, where
-// each signal is in it and how that is encoded, or for a library its code and its settings. So a
-// new comment, rating or limit in the map needs no new test, and a new address or driver does.
+// The record that a turbine has passed its proof test. It holds for one turbine and one *wiring*:
+// the device, where each signal is in it and how that is encoded, or for a library its code and its
+// settings. So a new comment, rating or limit in the map needs no new test, and a new address or
+// driver does.
+//
+// The only record is the one on the plant's disk, where the next test cancels it. A copy elsewhere
+// would outlast a test that fails, so a plant with an empty disk has no tested turbine.
 #pragma once
 
 #include <filesystem>
@@ -9,12 +13,10 @@
 
 namespace tidal {
 
-// The file has one line: "passed" or "begun", and the hash of the wiring.
+// The file has one line: "passed" or "begun", and the hash of the turbine's number and its wiring.
 class ProofRecord {
  public:
-  // A copy of the file that is put beside the map, as NUMBER.tested, outlives the plant's disk.
-  ProofRecord(const std::filesystem::path& data_folder, const std::filesystem::path& config_folder,
-              TurbineId turbine, const TurbineMap& map);
+  ProofRecord(const std::filesystem::path& data_folder, TurbineId turbine, const TurbineMap& map);
 
   [[nodiscard]] bool is_passed() const;
 
@@ -26,11 +28,9 @@ class ProofRecord {
   [[nodiscard]] const std::filesystem::path& file() const { return file_; }
 
  private:
-  [[nodiscard]] std::string result_in(const std::filesystem::path& file) const;
   [[nodiscard]] bool write(std::string_view result) const;
 
   std::filesystem::path file_;
-  std::filesystem::path copy_;
   std::string wiring_;
 };
 

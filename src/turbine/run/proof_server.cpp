@@ -54,7 +54,7 @@ std::optional<std::string> ProofServer::attend(SupervisedTest& test) {
 
   const TestedTurbine& turbine = turbines_.at(*test.turbine);
   turbine.orders.supervised_until = test.heard_at + proof_silence;
-  return follow(test, *test.turbine, turbine);
+  return follow(test, turbine);
 }
 
 std::optional<std::string> ProofServer::begin(SupervisedTest& test, std::string_view request) {
@@ -79,11 +79,10 @@ std::optional<std::string> ProofServer::begin(SupervisedTest& test, std::string_
   return std::nullopt;
 }
 
-std::optional<std::string> ProofServer::follow(SupervisedTest& test, TurbineId id,
-                                               const TestedTurbine& turbine) {
+std::optional<std::string> ProofServer::follow(SupervisedTest& test, const TestedTurbine& turbine) {
   const DeviceReport& report = turbine.reports.newest();
   if (report.tests_begun != test.number) return std::nullopt;
-  const std::string line = describe(report.test, turbine.signals);
+  std::string line = describe(report.test, turbine.signals);
   if (report.test.failure != ProofFailure::none) return line;
   if (report.test.step != ProofStep::passed) {
     if (std::exchange(test.told, report.test.step) != report.test.step) {
@@ -93,9 +92,7 @@ std::optional<std::string> ProofServer::follow(SupervisedTest& test, TurbineId i
   }
   if (!turbine.record.record_pass()) return cannot_record(turbine.record);
   turbine.orders.is_tested = true;
-  return fmt::format(
-      "{}\nSo that the record outlives this machine's disk, copy {} to the site's maps/{}.tested.",
-      line, turbine.record.file().string(), id);
+  return line;
 }
 
 }  // namespace tidal

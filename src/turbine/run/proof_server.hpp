@@ -40,8 +40,7 @@ class ProofServer {
   // Each of these returns the last line for the command, if the test is over.
   std::optional<std::string> attend(SupervisedTest& test);
   std::optional<std::string> begin(SupervisedTest& test, std::string_view request);
-  static std::optional<std::string> follow(SupervisedTest& test, TurbineId id,
-                                           const TestedTurbine& turbine);
+  static std::optional<std::string> follow(SupervisedTest& test, const TestedTurbine& turbine);
 
   std::filesystem::path data_folder_;
   std::map<TurbineId, TestedTurbine> turbines_;

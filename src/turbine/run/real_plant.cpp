@@ -54,7 +54,7 @@ class LoggedDevice {
   LoggedDevice(TurbineId turbine, const TurbineMap& map, Duration cycle, const os::PlantArgs& args)
       : map_(map),
         stuck_file_(args.data_folder, turbine, map.declared.signals),
-        record_(args.data_folder, args.config_folder, turbine, map),
+        record_(args.data_folder, turbine, map),
         thread_(driver_in_service(turbine, map), map.declared.signals,
                 {map.timing.poll,
                  std::max(map.timing.demand_lifetime, limits::watchdog_cycles * cycle)}) {
