@@ -174,7 +174,7 @@ bool has_turbine_saved_locks(const Report& report) {
 }
 
 // It was made of no state that this gateway or another has accepted. It may still have the values
-// of a unit that is held for a forgotten objection.
+// of a unit that is held for a forgotten objection, or for another gateway's copy.
 bool is_blank(const WitnessEntry& entry) {
   return !entry.is_inherited && entry.taken_in == HistoryPoint{} && entry.seal.top == Mark{};
 }
@@ -341,8 +341,9 @@ void Witness::record(Unit& unit, const SealedState& state) {
   } else {
     unit.checked_generation = state.values.generation_id;
     unit.checked_top = state.seal.top;
-    // A forgotten objection stands until an engineer comes, and the unit takes orders meanwhile.
-    if (state.seal.objected.contains(self_)) {
+    // The unit takes orders while this gateway withholds its vouch. A forgotten objection stands
+    // until an engineer comes, and the gateway that has yet to give its copy may be dead.
+    if (state.seal.objected.contains(self_) || awaits_a_copy(unit) || unit.is_copied) {
       entry = {.seal = entry.seal,
                .values = state.values,
                .law = state.law,
