@@ -126,3 +126,14 @@ the replica that is not yet seated, and a force does not count that one. The mod
 at all. An existing test then failed, since a unit stayed stopped although its old host was back. So the force
 also goes through once the old host has saved that it has left. If that host and a stayer both die for good in those few
 cycles, a machine must take the place of one.
+
+That rule held for one force, and lost an order with two ([SEED-7](bugs/seed-7.md)). It applied only if the best disk had the move's
+decision, and an earlier force may have given that decision up. We searched three rules with `RUNS=2 MOVES=1 FORCED=2`:
+
+| A force needs two of the last seated hosts, and counts | Spin | The simulator |
+|---|---|---|
+| those that report, and those that have left | loses the order, which is on the disk of the host that has left | not tried |
+| only those that report | holds, in 5,251,488 states | the same existing test fails: the unit stays stopped with its old host back |
+| those that report, and those that have left with no generation from after the move | holds, in 10,277,271 states | passes |
+
+We kept the third. The old host's heartbeat names the assignment that it has saved only if its generation is older, so no frame has changed.

@@ -69,6 +69,7 @@
 
 /* An assignment is named by its date. */
 byte hosts_of[4] = 7, dates = 1;
+byte decided_in[4];     /* the date of the generation that decided it. Only a forced start reads it */
 byte gossip = 1;        /* those that some node has adopted. Any other node may, at any later time */
 
 /* The turbine. */
@@ -204,6 +205,12 @@ inline read_report() {
 #define is_later_date(a) ((a) > among && hosts_of[a] == hosts_of[among])
 #endif
 
+#ifdef WITHOUT_OLD_DISK_TO_LEAVE
+#define has_run_since(h) false
+#else
+#define has_run_since(h) (generation(confirmed[h]) > decided_in[among])
+#endif
+
 inline read_reports() {
   best = 0; known = 0; best_disk = 0; decided_on_disk = 0; seated_on_disk = 0;
   may_report = (gossip & bit(among)) != 0;
@@ -213,7 +220,7 @@ inline read_reports() {
     :: else
     fi
   }
-  find_hosts(assigned[i] >= among && !(hosts_of[among] & bit(i)));  /* which have left */
+  find_hosts(assigned[i] == among && !(hosts_of[among] & bit(i)) && !has_run_since(i));  /* which have left */
   is_warm = best != 0;
   best = (is_warm -> best : best_disk);
   turn = assignment_to_turn_to;
@@ -240,7 +247,7 @@ inline read_reports() {
 #ifdef WITHOUT_SEAT_TO_FORCE
 #define may_force (forced < FORCED)
 #else
-#define may_force (forced < FORCED && (decided(best) < among || several((reporters | set) & hosts_of[seated_on_disk])))
+#define may_force (forced < FORCED && several((reporters | set) & hosts_of[seated_on_disk]))
 #endif
 
 inline begin_run() {
@@ -313,6 +320,7 @@ inline begin_move(r) { moves++; newest = newest + PLACE + (r + 1) * MOVER + (new
 
 inline configure(chosen) {
   hosts_of[dates] = chosen;
+  decided_in[dates] = (FORCED -> generation(newest) : 0);
   newest = newest - decided(newest) + dates + PLACE;
   dates++
 }

@@ -2,6 +2,7 @@
 // another.
 #include <gtest/gtest.h>
 
+#include "core/schedule/plan.hpp"
 #include "rig/rig.hpp"
 
 namespace tidal {
@@ -140,7 +141,6 @@ TEST_F(AMovesNote, SeatsOnlyOnceTwoOfTheOldHostsHaveSavedTheDecision) {
 class AStartThatIsForcedInAMove : public AMovesNote {
  protected:
   bool finds_a_base(ReplicaIndex other, bool other_knows_of_seat) {
-    build.laws.push_back(Hash{1});
     SetpointState& saved = state.setpoint_state;
     wanted.since = wanted.assignment.since = sample.cycle;
     saved.configuration = wanted;
@@ -148,7 +148,11 @@ class AStartThatIsForcedInAMove : public AMovesNote {
     persister.persist(wanted.assignment);
     save(began);
     if (other_knows_of_seat) saved.newcomer.reset();
+    return finds_a_base_with(other, saved);
+  }
 
+  bool finds_a_base_with(ReplicaIndex other, const SetpointState& saved) {
+    build.laws.push_back(Hash{1});
     const LogRun run{1, Incarnation{1}};
     const Follower follower{{{}, 10ms, {}}};
     BaseSearch search{false};
@@ -167,6 +171,42 @@ TEST_F(AStartThatIsForcedInAMove, CountsTheNewHostOnlyOnceItIsKnownToBeSeated) {
   EXPECT_FALSE(finds_a_base(1, false));
   EXPECT_TRUE(finds_a_base(1, true));
   EXPECT_TRUE(finds_a_base(2, false));
+}
+
+// SEED-7. An earlier force gave the move up, and the other two old hosts have saved an order since.
+// The new host still has the move's assignment, and the date of that makes this replica adopt it.
+TEST_F(AStartThatIsForcedInAMove, DoesNotCountTheNewHostOfAMoveThatWasGivenUp) {
+  SetpointState stale = state.setpoint_state;
+  stale.configuration = wanted;
+  stale.configuration.since = stale.configuration.assignment.since = sample.cycle;
+  stale.newcomer = {1, state.seated.hosts[1]};
+  persister.persist(stale.configuration.assignment);
+  save(began);
+  EXPECT_FALSE(finds_a_base_with(1, stale));
+  EXPECT_TRUE(finds_a_base_with(2, state.setpoint_state));
+}
+
+// SEED-7. A generation that began after the move was decided is from a force that gave the move up.
+TEST(AHostThatHasLeft, LetsAStartBeForcedWithoutItOnlyIfItsDiskIsFromBeforeTheMove) {
+  const Schedule schedule = plan(with_loopback_spares(loopback_config(1, 3), 1));
+  const NodeConfig config = node_config_of(NodeId{0, 1}, schedule, Rig::site_key);
+  Assignment moved{Cycle{500}, Topology{config}.planned_hosts};
+  moved.hosts[1] = 3;
+  for (const Cycle generation : {moved.since - 1, moved.since + 1}) {
+    const DiskState disk{.setpoint_state = {.version = {generation}},
+                         .assignment = moved,
+                         .was_assignment_synced = {true}};
+    const auto old_host = std::make_unique<Replica>(
+        config,
+        ReplicaStart{.incarnation = Incarnation{1}, .disk = disk, .laws = Rig::shipped_laws()});
+    old_host->advance({});
+    std::optional<Heartbeat> heartbeat;
+    while (const auto sent = old_host->transmit({})) {
+      const Rig::Frame frame{.bytes = {sent->bytes.begin(), sent->bytes.end()}};
+      if (!heartbeat) heartbeat = frame.as<Heartbeat>();
+    }
+    EXPECT_EQ(heartbeat.value().saved.assignment, generation < moved.since ? moved.since : Cycle{});
+  }
 }
 
 // DRAWS-1. The old host votes again in the very cycle of the note. One that its peers still do not

@@ -95,9 +95,22 @@ Configuration on_present_hosts(Configuration configuration, const Outlook& repli
   return configuration;
 }
 
-bool has_old_host_left(const Newcomer& newcomer, const Outlook& replica) {
-  const Instance old{{replica.topology.self.unit, newcomer.replica}, newcomer.old_host};
-  return replica.endpoint.saved_assignment_of(old) >= replica.assignment().since;
+// The hosts that the best disk knows to have been seated, if the present assignment follows them.
+// Empty disks know of none.
+UnitHosts last_seated_hosts(const ColdStartTally& tally, const Assignment& present) {
+  const Assignment& saved = tally.best_configuration().assignment;
+  const bool is_followed = saved.since < present.since || saved.hosts == present.hosts;
+  if (tally.best() == Version{} || !is_followed) return present.hosts;
+  UnitHosts hosts = saved.hosts;
+  if (const auto newcomer = tally.newcomer_among(hosts))
+    hosts[newcomer->replica] = newcomer->old_host;
+  return hosts;
+}
+
+// An old host says so only if its disk has no orders from after the move (replica.cpp).
+bool has_left(ReplicaIndex index, HostId old_host, const Outlook& replica) {
+  const Instance old{{replica.topology.self.unit, index}, old_host};
+  return replica.endpoint.saved_assignment_of(old) == replica.assignment().since;
 }
 
 // Time has gone on unbroken if a replica has run on, or the turbine has had a pair since it
@@ -430,12 +443,19 @@ void BaseSearch::start_cold(const ColdStartTally& tally, const Outlook& replica,
   const bool lost_a_host = moves_on(tally.best_configuration().assignment, replica);
   ColdStartBlock block = lost_a_host ? ColdStartBlock::setpoints_lost
                                      : tally.blocked_by(replica.sample.feedback.durable);
-  const std::optional<Newcomer> newcomer = tally.newcomer_among(replica.assignment().hosts);
-  const bool has_one_old_host = tally.disks() < replicas_per_unit && newcomer &&
-                                attempt_.reports[newcomer->replica].disk &&
-                                !has_old_host_left(*newcomer, replica);
-  const bool forced = block != ColdStartBlock::none && !has_one_old_host &&
-                      is_forced_from(tally.best(), replica.cycle);
+  // Two of the hosts that were last seated must report or have left. Otherwise the other two may
+  // have given up the move, and saved orders that these reports lack.
+  const UnitHosts seated = last_seated_hosts(tally, replica.assignment());
+  int accounted_for = 0;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const bool has_stayed = replica.assignment().hosts[index] == seated[index];
+    if (has_stayed ? attempt_.reports[index].disk.has_value()
+                   : has_left(index, seated[index], replica))
+      ++accounted_for;
+  }
+  const bool may_force = tally.disks() == replicas_per_unit || accounted_for >= 2;
+  const bool forced =
+      block != ColdStartBlock::none && may_force && is_forced_from(tally.best(), replica.cycle);
   if (forced) block = ColdStartBlock::none;
   found_ = block == ColdStartBlock::replica_missing ? ColdStartBlock::none : block;
   if (found_ == ColdStartBlock::setpoints_lost) output.count(Branch::blocked_by_lost_setpoints);

@@ -17,8 +17,11 @@ Wake Replica::advance(LocalTime now) {
   if (!is_assigned_ && learning_wakes_ == 0) {
     if (clock_state_ != ClockState::cold) keep_time(now);
     if (reporter_.announce_candidate(topology_, output_.outbox)) {
-      output_.outbox.post(topology_.both_peers,
-                          Heartbeat{.saved = persister_.on_disk(), .laws = build_.laws});
+      // Once this host has saved that it has left, a start may be forced without its disk. But a
+      // generation from after the move has given that move up, and this disk may have its orders.
+      DiskVersion saved = persister_.on_disk();
+      if (persister_.state().version.generation >= saved.assignment) saved.assignment = {};
+      output_.outbox.post(topology_.both_peers, Heartbeat{.saved = saved, .laws = build_.laws});
     }
     return {now + topology_.timetable.timing.cycle};
   }
