@@ -425,6 +425,34 @@ TEST_F(ExportRoutesTest, ShowsNoEarlierLimitAtAGatewayThatMissedALowerOneOnOldDi
   expect_half_in_conflict_with(900'000);
 }
 
+// WEAKER-1. Gateway 1's ledger ends at the higher limit, as if it had come from an old backup.
+TEST_F(ExportRoutesTest, ShowsNoReplacedLimitFromTheMomentThatAUnitReportsALaterOne) {
+  limit_to_half_and_raise();
+  pass(2s);
+  ASSERT_EQ(status(1)["limit_w"], 800'000);
+  kill(0);
+  forget_requests();
+  ScriptedArray& array = machines[1].array;
+  for_replicas(1, [&](auto& it) {
+    VersionedSetpoints& newest = it.report.newest;
+    newest.version.revision = newest.version.revision + 1;
+    newest.setpoints.export_share_w = 248'750;
+    newest.export_order = ordinal_for(array.cycle(), 0.5, 0);
+    it.granted.reset();
+    array.say(it, it.report);  // between two rounds of the gateway's loop
+  });
+  for (Duration passed{}; passed < 4s; passed += 10ms) {
+    ASSERT_EQ(array.gateway.export_controller().status(array.gateway.view(), array.now).state,
+              ExportState::unknown)
+        << passed / 1ms << " ms";
+    pass(10ms);
+  }
+  for_replicas(1, [](auto& it) {
+    EXPECT_TRUE(it.requests.empty());
+    EXPECT_FALSE(it.granted);
+  });
+}
+
 TEST_F(ExportRoutesTest, DoesNotCallAnOrderSavedThatALowerOneConflictsWith) {
   cold_start_from(on_disk());
   pass(1s);

@@ -51,6 +51,21 @@ std::pair<double, double> output_from(const Run& run, Duration from) {
   return {std::ranges::min(seen), std::ranges::max(seen)};
 }
 
+// The farm's mean output in each second from then on. A cold start may change the cycles, so this
+// goes by the true time.
+std::vector<double> mean_outputs_w(const Run& run, Duration from) {
+  std::vector<double> means;
+  for (const UnitEvidence& unit : run.evidence.units) {
+    for (const auto& sample : unit.samples) {
+      const Duration since = sample.at - run.report.run.judged_from.value() - from;
+      if (since < 0s) continue;
+      means.resize(std::max<std::size_t>(means.size(), since / 1s + 1));
+      means[since / 1s] += sample.sensors.power_w * in_s(10ms);
+    }
+  }
+  return means;
+}
+
 TEST(ExportLimit, IsTakenOverWithoutABumpFromAGatewayThatDiesOrPauses) {
   const auto run = play_limited(R"({at_s = 25, do = "kill", target = "gateway:0", for_ms = 4000},
                                    {at_s = 32, do = "pause", target = "gateway:1", for_ms = 4000})",
@@ -99,6 +114,43 @@ TEST(ExportLimit, IsNotLiftedByGatewaysThatHaveLostTheirLedgers) {
   const auto run = play_limited(
       R"({at_s = 3, do = "kill", target = "gateway:all", disk = "empty", for_ms = 100})", 10);
   EXPECT_THAT(shares_kw(run, 0), ElementsAre(-1, 248));
+}
+
+// WEAKER-1. Gateway 0 returns with no ledger, or one that ends at a higher limit or at `off`, and
+// cannot learn of the newest order from the other gateway.
+TEST(ExportLimit, IsNotRaisedByAGatewayWithALostOrOldLedger) {
+  constexpr std::array troubles{
+      R"({at_s = 9, do = "kill", target = "gateway:1"})",
+      R"({at_s = 9, do = "cut", target = "gateway:1", from = "gateway:0"})",
+      R"({at_s = 9, do = "kill", target = "gateway:1"},
+         {at_s = 9, do = "cut", target = ["unit:2", "unit:3"], from = "gateway:0"})",
+      R"({at_s = 9, do = "kill", target = "gateway:1", for_ms = 5000},
+         {at_s = 9, do = "kill", target = ["host:all", "plant"], warning = true, for_ms = 50})",
+      R"({at_s = 9, do = "kill", target = "gateway:1", for_ms = 5000},
+         {at_s = 9, do = "kill", target = ["host:all", "plant"], disk = "stale", copy = 1, for_ms = 50},
+         {at_s = 15, do = "confirm_locks", target = "turbine:all", gateway = 1},
+         {at_s = 16, do = "restart_turbine", target = "turbine:all"})"};
+  for (const char* earlier : {", mw = 1.6", ""}) {
+    for (const char* disk : {R"("empty")", R"("stale", copy = 1)"}) {
+      for (const char* trouble : troubles) {
+        SCOPED_TRACE(fmt::format("{} {} {}", earlier, disk, trouble));
+        const auto run = play(parse_scenario(fmt::format(R"(
+          duration_s = 30
+          array = {{ turbines = 4, hosts = 3, whole_gateways = true }}
+          event = [
+            {{at_s = 1, do = "export_limit", ramp_mw_min = 600 {}}},
+            {{at_s = 3, do = "copy_disks", target = ["host:all", "plant", "gateway:0"]}},
+            {{at_s = 4, do = "export_limit", mw = 0.4, ramp_mw_min = 600}},
+            {{at_s = 9, do = "kill", target = "gateway:0", disk = {}, for_ms = 100}}, {}])",
+                                                         earlier, disk, trouble),
+                                             "test"));
+        EXPECT_LT(std::ranges::max(mean_outputs_w(run, 9s)), 402'000);
+        EXPECT_GT(mean_outputs_w(run, 28s).at(0), 390'000);
+        for (TurbineId turbine = 0; turbine < 4; ++turbine)
+          EXPECT_EQ(shares_kw(run, turbine).back(), 99);
+      }
+    }
+  }
 }
 
 // The second order goes to gateway 1, and gateway 0 never hears of it.

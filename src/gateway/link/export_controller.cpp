@@ -524,7 +524,10 @@ ExportStatus ExportController::status(const ArrayView& array, Turbines turbines,
   add_mean(status);
   // Until the units have been vouched for, they may have lost an order that only a ledger has.
   const bool may_lack_orders = !has_read_orders_ && !all_have_vouched(turbines);
-  if (status.unheard > 0 || may_lack_orders || shares_.may_be_replaced() ||
+  // A report may have shown a later order since the shares were last reviewed.
+  const bool may_be_replaced =
+      shares_.may_be_replaced() || highest_ordinal(turbines) > order_.ordinal;
+  if (status.unheard > 0 || may_lack_orders || may_be_replaced ||
       (!has_order_ && !status.is_in_force())) {
     status.state = ExportState::unknown;
     return status;
