@@ -537,6 +537,21 @@ TEST(AWatchedLatch, IsSettledOnlyByTheStopThatItsUnitHasLatchedAgain) {
   }
 }
 
+// SEED-3. The replica that resumes from a pause still has the sample of a run that is long over.
+TEST(AWatchedLatch, IsNotBroughtBackByTheOldSampleOfAReplicaThatWasPaused) {
+  const gateway::ReportStanding deciding{.is_deciding = true, .is_same_history = true};
+  for (const bool have_cycles_gone_back : {false, true}) {
+    gateway::WatchedLatch latch;
+    Report report{.cycle = {900}, .sample = {.cycle = {900}, .feedback = {.run = RunId{5}}}};
+    latch.observe(report, deciding);
+    report.cycle = have_cycles_gone_back ? Cycle{100} : Cycle{901};
+    report.sample = {.cycle = {100},
+                     .feedback = {.latch = {{90}, StopCause::bad_sensor}, .run = RunId{4}}};
+    latch.observe(report, deciding);
+    EXPECT_EQ(latch.cause(), have_cycles_gone_back ? StopCause::bad_sensor : StopCause::none);
+  }
+}
+
 // A gateway sees a trip before the first pair, and is then away while the turbine loses that latch
 // and a later one. Each is latched again, and lifted by an operator. No gateway that saw that is in
 // reach.

@@ -3,7 +3,7 @@
 namespace tidal::gateway {
 namespace {
 
-// A sample that is further behind the newest is not late: the cycles have gone back.
+// A sample that is further behind the newest may not be late: the cycles may have gone back.
 constexpr std::int64_t latest_sample_cycles = 50;
 
 // A turbine obeys only in a run that its unit has saved. So a replica that confirmed its last pair
@@ -28,7 +28,11 @@ void WatchedLatch::load(StopCause cause, const LatchNote& note) {
 void WatchedLatch::observe(const Report& report, const ReportStanding& standing) {
   const ActuatorFeedback& feedback = report.sample.feedback;
   const std::int64_t behind = newest_sample_ - report.sample.cycle;
-  const bool is_late = behind > 0 && behind <= latest_sample_cycles;
+  // A replica that resumes from a pause reports the present cycle with its last sample. If it is
+  // still in the unit's generation, no cold start has taken the cycles back.
+  const bool has_only_paused =
+      report.cycle >= newest_sample_ && report.newest.generation_id == saved_at_.generation;
+  const bool is_late = behind > 0 && (behind <= latest_sample_cycles || has_only_paused);
   const Latch shown = feedback.latch.needs_restart() ? feedback.latch : Latch{};
   const bool repeats_a_conclusion = is_conclusive_ && shown == shown_ && feedback.run == run_;
   is_conclusive_ =
