@@ -157,6 +157,34 @@ TEST_F(ReplacedGatewayDisks, VouchForNothingBeforeTheyHaveAskedTheOther) {
   EXPECT_EQ(unit().seal.objected, GatewaySet::first(2));
 }
 
+// Gateway 0 is the only one to see the order, and has yet to vouch when the disks go back.
+class AwaitingACopy : public ReplacedGatewayDisks, public testing::WithParamInterface<int> {};
+
+TEST_P(AwaitingACopy, AGatewayWitnessesTheOrdersOfTheHold) {
+  kill(0);
+  kill(1);
+  remove_all(folder(0));
+  cut_power();
+  start(0, /*waits=*/false);
+  serve(3s);
+  report(1, [&](Report& it) {
+    if (GetParam() == 0) it.newest.setpoints.run = false;
+    if (GetParam() == 1) it.newest.setpoints.power_limit_w = 100'000;
+    if (GetParam() == 2) it.newest.locks.held.push_back(lock_id_of("olga"));
+    it.seal.top = it.seal.top + 1;
+  });
+  serve(1s);
+  kill(0);
+  cold_start_from(old_disks);
+  start(0, /*waits=*/false);
+  start(1, /*waits=*/false);
+  serve(3s);
+  EXPECT_TRUE(is_held());
+  EXPECT_TRUE(unit().seal.objected.contains(0));
+}
+
+INSTANTIATE_TEST_SUITE_P(, AwaitingACopy, testing::Range(0, 3));
+
 TEST_F(ReplacedGatewayDisks, NeedNoGatewayThatAnEngineerLeavesOut) {
   kill(0);
   kill(1);
