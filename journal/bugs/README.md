@@ -66,7 +66,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A plant's restart undoes a library's shutdown that has yet to be found ([SHORE-11](shore-11.md))
 - After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
 
-## Fixed (924)
+## Fixed (925)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -997,6 +997,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A lower export limit is never written, and is called replaced ([WITNESS-1](witness-1.md))
 - A held unit takes a higher limit that comes beside a stop ([WITNESS-10, RECORD-1](witness-10.md))
 - After a raise of the export limit, one dead unit keeps another held ([WITNESS-11](witness-11.md))
+- A gateway that awaits a dead gateway's copy witnesses no order ([WITNESS-12](witness-12.md))
 - An order that was given up undoes a later limit when a link heals ([WITNESS-2](witness-2.md))
 - A confirmation dropped all saved parameters if the present law did not use one ([WITNESS-3](witness-3.md))
 - An order to run that was given up starts a turbine when its hold ends ([WITNESS-4](witness-4.md))
