@@ -77,6 +77,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [plain-orders](plain-orders.md): dating an order by its connection, and keys at gateways that are cut apart
 - [two-speeds](two-speeds.md): two speeds, in place of a guess about one
 - [proof-test](proof-test.md): showing that the two speeds are independent
+- [turbine-trials](turbine-trials.md): independent trials of two speeds, the proof test, slow drives and libraries
 - [pitch-loop](pitch-loop.md): a pitch loop for drives that lag
 - [export-headroom](export-headroom.md): room under the export limit for waves
 - [a-librarys-stop](a-librarys-stop.md): a library's own shutdown, and its records

@@ -33,6 +33,9 @@ A test of the running system then found two holes. A held stop, with an order to
 revision. So its own stop now counts only if the turbine was running before it. And the gateway's own check trusted a view that counts as current for 40 cycles, so it passed a keyed order
 at a gateway that had just lost the hosts, in four runs of four. That check, and the export limit's, now wait for reports that are newer than the order.
 
+A third hole was an export limit that stood at a gateway which could reach no unit. We could have dated the held order's ordinal by its connection's opening.
+But then an order that was answered 504 could later have replaced one that was answered 200. So on an old connection the gateway first asks all the others what they hold, and refuses if one is silent.
+
 The cost that remains is at Modbus: a restart of a stop that is newer than the connection takes two writes. Changes that are not orders, such as a drain or a new role,
 still count from their arrival and end with their connection.
 

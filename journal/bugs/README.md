@@ -4,7 +4,7 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-50 are open. Of those, 4 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+52 are open. Of those, 5 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
 ## Open: tried, and not fixed in full (39)
 
@@ -51,13 +51,15 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - 400 turbines under ROSCO, which 3bddfc9d nearly carried, now stop without any fault ([TOLL-1](toll-1.md))
 - Five promises are weaker than in 793f886a, and are neither restored nor accepted ([WEAKER-1](weaker-1.md))
 
-## Open: not reached (11)
+## Open: not reached (13)
 
 **Found since the audit**
 - After forced starts, a unit can stay blocked as `disks_disagree` ([LISTED-27](listed-27.md))
 - Hosts that lose each other stop turbines that all still reach ([LISTED-42](listed-42.md))
+- A library on a slow drive can take a small farm over its export limit in a storm ([LOOP-4](loop-4.md))
 - On a link that is half used, 25 lost datagrams latch every turbine ([PRESS-1](press-1.md), no test yet)
 - A host that catches up fills a station's link, and latches all its turbines ([PRESS-2](press-2.md), no test yet)
+- A restart just after a passed proof test can blame the pitch sensor ([PROOF-4](proof-4.md), no test yet)
 - After three steps of a rotation without a reload, the manual's remedy fails ([QUAY-5](quay-5.md))
 - A unit stays blocked when a replica that a force passed over returns with an order ([SEED-1](seed-1.md))
 - A unit stays blocked when a disk that a force passed over returns in a power cut ([SEED-2](seed-2.md))

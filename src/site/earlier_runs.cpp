@@ -8,7 +8,6 @@
 #include "record/file_format.hpp"
 
 namespace tidal {
-namespace {
 
 namespace fs = std::filesystem;
 
@@ -18,8 +17,6 @@ bool is_other_run(const fs::path& run, const RunInfo& next) try {
 } catch (const InputError&) {
   return false;  // there is none, or it cannot say what its records were made under
 }
-
-}  // namespace
 
 std::optional<fs::path> set_other_run_aside(const fs::path& run, const RunInfo& next) {
   const fs::path described = run / "run.json";

@@ -9,6 +9,9 @@
 
 namespace tidal {
 
+// Whether the records in `run` were made under other timing, ratings or signals than `next` has.
+bool is_other_run(const std::filesystem::path& run, const RunInfo& next);
+
 // Call before anything is recorded for `next`. If the records in `run` do not fit it, this moves
 // them and their run.json into a new folder below `run`/earlier-runs, and returns that folder.
 std::optional<std::filesystem::path> set_other_run_aside(const std::filesystem::path& run,

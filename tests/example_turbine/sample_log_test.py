@@ -113,7 +113,8 @@ class EntryTest(LogCase):
         self.assertEqual(self.backlogs(wanted=1), [])
         [(_, sample)] = self.log.messages_for(0, b"")
         earlier = struct.pack("<?Q", True, 1) + frames.pack_bytes(self.log.entries[1])
-        self.assertTrue(sample.endswith(earlier + frames.NO_MEASUREMENTS))
+        no_preface = frames.pack_optional(None)
+        self.assertTrue(sample.endswith(earlier + frames.NO_MEASUREMENTS + no_preface))
 
     def test_a_backlog_has_32_entries_or_three_frames_at_most(self):
         self.pass_cycles(50)

@@ -87,6 +87,7 @@ script_test(system.WhatIsSaidOfASpareIsTrue SIDE_BY_SIDE python3 trials_test.py
 script_test(system.NoHeldOrderOrSharedKeyUndoesAnother SIDE_BY_SIDE python3 trials_test.py
             an_order_that_was_held_up_undoes_no_later_one
             a_gateway_that_has_just_lost_the_hosts_lets_no_held_order_through
+            a_held_order_replaces_no_export_limit_that_only_another_gateway_has
             a_lasting_connection_is_refused_only_after_anothers_change
             one_key_saves_one_body_at_gateways_that_are_cut_apart)
 script_test(system.AChangedRatingHolds SIDE_BY_SIDE python3 trials_test.py

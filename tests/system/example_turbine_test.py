@@ -111,7 +111,12 @@ class ExampleSite(Site):
         ), f"Not seen: {what}. {self.operate('status')}"
 
     def wait_for_status(self, **wanted):
-        self.wait_for(wanted, lambda: wanted.items() <= self.operate("status").items())
+        def is_shown():
+            status = self.operate("status")
+            status.get("stop", {}).pop("advice", None)  # which is worded for people
+            return wanted.items() <= status.items()
+
+        self.wait_for(wanted, is_shown)
 
     def wait_for_commands(self, after_cycle, count=1, **wanted):
         def are_there():

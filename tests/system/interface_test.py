@@ -134,7 +134,8 @@ class CommandLine:
         if self.tidal("export", out).returncode != 0:
             yield "export fails"
         keys = REPORT_KEYS + DRILL_KEYS * (how == "drill")
-        yield from wrong_shape(out, report, keys, "operators" in tomllib.loads(path.read_text()))
+        operators = tomllib.loads(path.read_text()).get("operators", {"setpoints_per_s": 0})
+        yield from wrong_shape(out, report, keys, operators.get("setpoints_per_s") != 0)
         scenario = tomllib.loads(path.read_text())
         yield from wrong_faults(out, report, scenario, self.plan(**scenario["array"]))
         turbines = turbines_of(out, report, scenario)
@@ -176,8 +177,8 @@ class CommandLine:
                 yield f"check does not fail records with {name}"
 
 
-def wrong_shape(folder, report, keys, has_operators):
-    counts = {"rejoin_": report["rejoins"], "setpoint_": int(has_operators), "curtail_": 0}
+def wrong_shape(folder, report, keys, has_orders):
+    counts = {"rejoin_": report["rejoins"], "setpoint_": int(has_orders), "curtail_": 0}
     may_be_null = tuple(prefix for prefix, count in counts.items() if count == 0)
     for key in keys:
         if key in report and report[key] is None and key.startswith(may_be_null):

@@ -52,6 +52,13 @@ void refuse_earlier_peers(const LaunchPlan& launch) {
   throw std::runtime_error(describe_mismatch(results) + "; this machine's data is unchanged");
 }
 
+// A config that was copied here by mistake must not move the records.
+void refuse_peers_of_another_config(const LaunchPlan& launch) {
+  const auto results = probe_peers(launch.schedule, launch.share, launch.keyring, probe_span);
+  if (judge_site_match(results) == SiteMatch::differs)
+    throw std::runtime_error(describe_mismatch(results));
+}
+
 LaunchPlan launch_for(const ShareOptions& options, const SiteConfig& site) {
   if (options.require_real_time && !os::may_run_in_real_time()) {
     throw InputError(
@@ -106,6 +113,7 @@ void take_over_disk(const LaunchPlan& launch) {
   mark_own_disk(launch);
   migration::migrate_machine(launch.data);
   const RunInfo next_run = describe_run("tidal host", RunKind::site, launch.schedule);
+  if (is_other_run(launch.run, next_run)) refuse_peers_of_another_config(launch);
   if (const auto earlier = set_other_run_aside(launch.run, next_run)) {
     log_line(fmt::format("Records of other timing, ratings or signals are now in {}.",
                          earlier->string()));

@@ -121,10 +121,9 @@ void print_site(const WrittenSite& written, const InitFlags& flags) {
   }
   if (written.is_uprated) {
     fmt::print(
-        "The ratings are HIGHER, but each turbine keeps its saved limits, which are at most the "
-        "old\n"
-        "ratings. Once the array runs, raise them with `tidal curtail 100` and `tidal set --all "
-        "--speed`.\n");
+        "The ratings are HIGHER, but each turbine keeps its saved limits. A limit that an earlier\n"
+        "derating held down counts in full again. Once the array runs, see `tidal status`, and\n"
+        "raise the limits with `tidal curtail 100` and `tidal set --all --speed`.\n");
   }
   if (const std::size_t count = written.missing_maps.size(); count > 0) {
     fmt::print("Each real turbine needs a map. Write {}{}, and run `tidal init {}` again.\n",

@@ -43,6 +43,18 @@ void require_ready(const ArrayView& array, LocalTime now) {
   }
 }
 
+// An order that stands at another gateway may have reached no unit. So this postpones the call
+// until every other gateway has said what it holds. It returns false if one does not in time.
+bool hear_other_gateways(const Call& call, Ledger& ledger) {
+  const LocalTime since = call.request.arrived_by.value_or(call.now);
+  const auto has_heard = [&ledger, since] { return ledger.status().caught_up_at() >= since; };
+  ReportsNeeded needed;
+  needed.have_come = [=](LocalTime now) { return has_heard() || now > since + peer_timeout / 2; };
+  if (needed.have_come(call.now)) return has_heard();
+  ledger.start_anti_entropy();
+  throw ReportsNeeded{std::move(needed)};
+}
+
 // Whether the ramp of an order that raises no limit is sure to keep the target from being higher,
 // at any time, than it would have been. A new one must also serve to lower it.
 bool ramp_only_restrains(const ExportStatus& before, std::int64_t limit_w, std::int64_t ramp_w_s) {
@@ -243,7 +255,8 @@ void ExportRoutes::post_order(const Call& call) {
   const DatedConnection* connection = call.request.connection.get();
   const bool may_be_old = !seen && connection != nullptr && connection->is_old(call.now);
   if (may_be_old) await_reports(call, array_, array_.numbers().in_service());
-  if (may_be_old && controller_.has_order_since(connection->opened(), array_, call.now)) {
+  if (may_be_old && (!hear_other_gateways(call, ledger_) ||
+                     controller_.has_order_since(connection->opened(), array_, call.now))) {
     return respond(problem_response(
         HttpStatus::conflict, fmt::format("nothing was changed, as {}", changed_since_opening)));
   }

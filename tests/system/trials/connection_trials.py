@@ -100,6 +100,30 @@ async def a_gateway_that_has_just_lost_the_hosts_lets_no_held_order_through(t):
 
 
 @trial("O15")
+async def a_held_order_replaces_no_export_limit_that_only_another_gateway_has(t):
+    site = t.site
+
+    async def lift_on_an_old_connection(meanwhile):
+        reader, writer = await asyncio.open_connection(site.addresses["gateway", 0], 8080)
+        await asyncio.sleep(LONGER_THAN_A_LIFETIME_S)
+        with site.cut(*meanwhile):
+            if meanwhile:
+                await site.call(1, "/export-limit", {"limit_w": 400_000})
+            writer.write(http_order(t, 0, "/export-limit", {"limit_w": None}))
+            answer = await reader.read(200)
+        writer.close()
+        return answer
+
+    await t.must("/export-limit", {"limit_w": 1_500_000, "ramp_w_s": 10_000_000})
+    answer = await lift_on_an_old_connection([])
+    t.demand(b" 200 " in answer, f"with no fault and no other order, it got {answer}")
+    answer = await lift_on_an_old_connection(
+        [site.udp(site.gateways[1:], site.hosts), site.link(*site.gateways)]
+    )
+    t.demand(b" 409 " in answer, f"beside a gateway that could not be asked, it got {answer}")
+
+
+@trial("O15")
 async def a_lasting_connection_is_refused_only_after_anothers_change(t):
     reader, writer = await asyncio.open_connection(t.site.addresses["gateway", 0], MODBUS_PORT)
     await asyncio.sleep(LONGER_THAN_A_LIFETIME_S)
