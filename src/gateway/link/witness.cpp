@@ -718,7 +718,9 @@ void Witness::load(const WitnessEntries& entries, const WitnessNotes& notes) {
   }
   if (std::exchange(is_loaded_, true)) return;
   // An answer may be waiting for what the units have saved meanwhile.
-  for (TurbineId turbine = 0; turbine < units_.size(); ++turbine) record_again(turbine);
+  for (std::size_t turbine = 0; turbine < units_.size(); ++turbine) {
+    record_again(static_cast<TurbineId>(turbine));
+  }
 }
 
 void Witness::record_again(TurbineId turbine) {
