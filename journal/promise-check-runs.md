@@ -693,6 +693,61 @@ Two independent checks of a record followed. The first, at 55a7e42a, judged 691,
 found no breach in 56,205 calls and 123 faults. It checked 119 promises, most in part, and not B7 to B9, P13, P15, P19 to P23, P25, N5, D5, D9, R12, O12 to O14, S5, L6, X1, X2, X6, X8 to X10, E2 to E4, A4, A8 to A10, C4, C7 to C15,
 M3 to M6, G13, G14, G16, G18, G19, T5, T11 or T13.
 
+## Format 14 and the eight rules, from seed 1401
+
+Someone who wrote none of format 14 ran these on real processes, on four cores of a VM whose load average was about 90. The scripts were written for the occasion
+and are not kept. Seeds 1411 and 1412 had the gateway of db1b7816, and 1413 and 1414 ran at 824b8676. The earlier ones ran at 253c23ae or 28495479, and the programs changed
+from the one to the other during seed 1404.
+
+### Random load and faults
+
+An independent load and checker recorded 216,102 calls under 379 faults. Each run had 8 turbines on 4 hosts, and 60 or 70 s of faults. The checker judged 58 promises, most in part.
+On a run without faults (1409, 40 s), it noticed each of 16 forgeries of the record.
+
+| Seeds | Faults | Result |
+|---|---|---|
+| 1401, 1405, 1406, 1411, 1413 | all kinds; all but the first with old and empty disks; once each with three gateways, two networks and stations | held |
+| 1402 | orderly stops and whole pauses, with old disks | held |
+| 1403, 1412 | cuts and deaths of three and of two gateways, under export limits | one false flag |
+| 1404 | brief pauses and cuts, with deputies | held |
+| 1407, 1408, 1414 | old disks: under 2.5 times the load, at three gateways, and at whole units | one false flag |
+| 1410 | drains, new laws and new keys | held |
+
+The first flag (C5) was a stop that was saved without its limit. The trail has it, as a stop alone. The second (O4) was a common start at a unit whose cycles were an hour behind the others'.
+It started in its own count and said `late`, as the manual allows. `tidal check` found no violation, but lacked evidence in four boots. Three of them lasted under 10 s, and in the fourth a turbine stayed latched under its locks.
+
+### What broke
+
+| Rule | What was seen | Cause | Now |
+|---|---|---|---|
+| 7 | A stop and an order to run were pipelined and held up, and arrived 0.3 s apart. They undid another's later stop, over HTTP and over Modbus. | The connection's own stop hid the stop beneath it. | Fixed by db1b7816. The same steps hold. |
+| 7 | A held order with a key raised a later limit of 50 kW to 450, four times of four, at a gateway that had been deaf for a moment. | The gateway judged it by a view that counts as current for 40 cycles. | Fixed by db1b7816. The same steps hold. |
+| 1 | A spare started on another host's disk, and marked it as its own. No order was lost. | Any `run.json` counted as a spare's data. | Fixed by 9a0cbf5e. The same steps hold. |
+| 7 | A gateway that could reach neither the units nor its peer answered an export limit with 504, "the order stands". A plain `off` that had been held up since before then lifted it at the other gateway, with no conflict shown. That happened four times of four, and never without the held order. | A gateway looks only for later orders that it or a unit has, and the held order ranks by its arrival. | **Still so at 824b8676.** No limit that was answered 200 was lost. |
+
+### What held
+
+| Rule | What was tried |
+|---|---|
+| 1 | With every disk unmounted in service: orders, a reload, a spare's takeover, an orderly stop and a start. Nothing appeared beneath, and no saved order was lost. |
+| 2 | 24 disks were replaced in turn, at two and three gateways, while the hosts were dead or held on old disks. The new gateway was killed or cut off, its peers were paused or killed, or the next was stopped at once. The lock, stop, latch, limits, logbook, session and energy all came back. A gateway whose peer was paused or could not write exited with 1. |
+| 3 | Three histories of 14 steps mixed old disks, restores, cuts and clocks that were days wrong. The gateways' totals agreed to 1 Wh. One equalled the meters'. Two were 1.3% and 0.3% under, and we did not trace that beyond the runs' plant restarts, whose gaps count as unmetered. Nine new stops each raised an alarm that no old disk, restore or earlier shelving hid. |
+| 4 | Clocks were up to 400 days wrong, stepped or so from the start. No session ended, and no token outlived its date while a clock in reach was right. A token that had expired during an outage worked again once both clocks were set back, as the rule allows. |
+| 5 | A reset raced a thief at a parted gateway, who made tokens and changed the password. Six secrets stayed dead through restores in either order, an old disk, total losses and the first password's return. |
+| 6 | A plant started on an old disk while a gateway was silent, in nine ways: with crashes, orderly stops, SIGPWR, and paused or killed replicas during the wait. No turbine started. |
+| 7 | 50 held orders went over TLS, with a late handshake, or as from a listed proxy. Others crossed a cold start, or a lock and its unlock. Of 1,324 random ones under 64 faults (seeds 13 and 14), none replaced a limit that had been answered before it arrived. Six with keys replaced one that was under way at the same time. |
+| 8 | 880 keys had two or three bodies each, under 75 faults and old disks, at two and three gateways (seeds 11 and 12). 600 applied one body, and none two. So it was in 20 set cases, among them a cold start of the arbiter and an emptied gateway. |
+
+**The planned stop** took a site of 2826b930 to this build while its spare was idle, stood in for a dead host, or held a drained host's replicas. It also did so during a move, after a power cut
+during a move, and during an export ramp. In some of these, the first start was killed four times. Every order, token and latched stop was kept. A rising ramp was over afterwards, as it is when 2826b930 itself
+is restarted. Energy equalled the meters' across the stop, and stayed so after an old backup or a disk of format 13 came back. A host and a gateway that were upgraded while cut off exited with 1 once they met the others, and the later stop lost nothing.
+
+`tidal up` and the README's commands worked, also on a folder of 2826b930. The drill of killed leaders, resized to 24 turbines, held every promise and missed no cycle.
+
+**A wrong guess.** Under libfaketime, a gateway whose clock was ahead answered every order with `no_answer`, and two that started 400 days behind never became current. Neither happened with the tests' own control of the wall clock, so we took both for that library's effects.
+
+**Not tried:** real turbines, libraries, the console, OPC UA, the playbooks, unsynced writes lost in a power cut, a session's 12 hours, a reboot that changes the steady clock, a real proxy, and more than 48 turbines.
+
 ## Still not checked
 
 - That T1 fails only on a real breach, beyond two runs; of T8, the turbine's page and the installation.
