@@ -57,7 +57,7 @@ class AlarmsAfterATotalLoss : public Site {
   int shelved_s = 1;
 
  private:
-  std::mt19937 random_{14};
+  std::mt19937 random_{14};  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test must repeat
   std::uint64_t incarnations_ = 7;
 };
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <random>
 
 #include "gateway/link/export_order.hpp"
@@ -17,9 +18,8 @@ class TheSearchForAuthors : public testing::Test {
   std::vector<std::string> findings() {
     SoughtOrders sought;
     sought.seek(0, unit, static_cast<StopId>(stopped.value + 1), cycle, array);
-    for (auto entry = trail.rbegin(); entry != trail.rend(); ++entry) {
-      sought.compare(entry->second, entry->first);
-    }
+    std::for_each(trail.rbegin(), trail.rend(),
+                  [&](const auto& entry) { sought.compare(entry.second, entry.first); });
     std::vector<std::string> actions;
     for (const auto& [event, result] : sought.finish()) actions.push_back(event.action);
     return actions;

@@ -29,6 +29,13 @@ std::optional<std::int64_t> take_limit(Fields& fields, std::int64_t rated_w) {
   return limit->get<std::int64_t>();
 }
 
+void require_sound_condition(const std::optional<Json>& seen, const Call& call) {
+  if (seen && !seen->is_string()) reject("if_order", "must be the `order` that the status showed");
+  if (!seen && !call.header("Idempotency-Key").empty()) {
+    reject("if_order", "is needed with an Idempotency-Key, or a repeat could undo a later order");
+  }
+}
+
 void require_fresh(Duration waited) {
   if (waited <= oldest_arrival) return;
   throw HttpError(HttpStatus::conflict,
@@ -231,6 +238,22 @@ ExportRoutes::ExportRoutes(Router& router, Gateway& gateway, const EventLoop& lo
   router.add_restraining(export_limit_path, std::bind_front(&ExportRoutes::post_order, this));
 }
 
+// A plain order may be as old as its connection.
+bool ExportRoutes::may_follow_a_newer_order(const Call& call) {
+  const DatedConnection* connection = call.request.connection.get();
+  if (connection == nullptr || !connection->is_old(call.now)) return false;
+  await_reports(call, array_, array_.numbers().in_service());
+  return !hear_other_gateways(call, ledger_) ||
+         controller_.has_order_since(connection->opened(), array_, call.now);
+}
+
+void ExportRoutes::require_unchanged(const nlohmann::json& seen, LocalTime now) const {
+  if (auditing_ == 0 && seen == name_of_order(followed_entry(), array_, now)) return;
+  throw HttpError(HttpStatus::conflict,
+                  "nothing was changed, as someone else changed the export limit first; see what "
+                  "is in force");
+}
+
 void ExportRoutes::post_order(const Call& call) {
   const ExportStatus before = controller_.status(array_, call.now);
   Fields fields{call.request.body};
@@ -238,25 +261,14 @@ void ExportRoutes::post_order(const Call& call) {
   auto ramp_w_s = fields.integer<std::int64_t>("ramp_w_s", 1, fastest_ramp_w_s);
   const std::optional<Json> seen = fields.take("if_order");
   fields.expect_no_more();
-  if (seen && !seen->is_string()) reject("if_order", "must be the `order` that the status showed");
-  if (!seen && !call.header("Idempotency-Key").empty()) {
-    reject("if_order", "is needed with an Idempotency-Key, or a repeat could undo a later order");
-  }
-  if (seen && (auditing_ > 0 || *seen != name_of_order(followed_entry(), array_, call.now))) {
-    throw HttpError(HttpStatus::conflict,
-                    "nothing was changed, as someone else changed the export limit first; see what "
-                    "is in force");
-  }
+  require_sound_condition(seen, call);
+  if (seen) require_unchanged(*seen, call.now);
   const LocalTime arrived = call.request.arrived.value_or(call.now);
   require_fresh(loop_.now() - arrived);
   require_ready(array_, call.now);
   if (!seen) refuse_if_proxied(call, "if_order");
   const Respond respond = seen ? call.respond : ending_connection(call.respond);
-  const DatedConnection* connection = call.request.connection.get();
-  const bool may_be_old = !seen && connection != nullptr && connection->is_old(call.now);
-  if (may_be_old) await_reports(call, array_, array_.numbers().in_service());
-  if (may_be_old && (!hear_other_gateways(call, ledger_) ||
-                     controller_.has_order_since(connection->opened(), array_, call.now))) {
+  if (!seen && may_follow_a_newer_order(call)) {
     return respond(problem_response(
         HttpStatus::conflict, fmt::format("nothing was changed, as {}", changed_since_opening)));
   }

@@ -59,6 +59,8 @@ class ExportRoutes {
     AuditLog::Conclude conclude;
   };
 
+  bool may_follow_a_newer_order(const Call& call);
+  void require_unchanged(const nlohmann::json& seen, LocalTime now) const;
   void post_order(const Call& call);
   void carry_out(const LimitOrder& order, const std::string& by, const Respond& respond,
                  const AuditLog::Conclude& conclude);

@@ -208,6 +208,13 @@ asio::awaitable<void> close_gracefully(SecureStream& stream) {
   co_await close_gracefully(stream.next_layer());
 }
 
+// A request that has come already may be a stop, so it is served even after an answer that ends
+// the connection.
+template <typename Stream>
+bool may_serve_more_after(const HttpResponse& response, Stream& stream, std::size_t buffered) {
+  return !response.events && (!response.ends_connection || buffered > 0 || has_unread(stream));
+}
+
 }  // namespace
 
 HttpServer::HttpServer(asio::io_context& io, const std::string& address, std::uint16_t port,
@@ -285,9 +292,8 @@ asio::awaitable<void> HttpServer::serve_requests(Stream& stream,
     }
     registration.touch(response.caller);
 
-    keep_alive = acceptor_.is_open() && !error && !response.events && message.keep_alive();
-    // A request that has come already may be a stop, so it is still served.
-    if (response.ends_connection && buffer.size() == 0 && !has_unread(stream)) keep_alive = false;
+    keep_alive = acceptor_.is_open() && !error && message.keep_alive() &&
+                 may_serve_more_after(response, stream, buffer.size());
     const bool is_head = message.method() == http::verb::head;
     auto reply = message_of(response, keep_alive, is_head);
     get_lowest_layer(stream).expires_after(limits_.timeout);

@@ -7,7 +7,8 @@ pkg_check_modules(seccomp REQUIRED IMPORTED_TARGET libseccomp)
 add_library(tidal-law-runtime MODULE runtime.cpp)
 set_target_properties(tidal-law-runtime PROPERTIES PREFIX ""
                                                    LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
-target_compile_options(tidal-law-runtime PRIVATE -fno-builtin -fno-exceptions)
+# Its assertions would load all of libstdc++ beside every library.
+target_compile_options(tidal-law-runtime PRIVATE -fno-builtin -fno-exceptions -U_GLIBCXX_ASSERTIONS)
 
 # Its own addresses are fixed too, since the library's stack holds some of them.
 add_executable(tidal-law-host main.cpp confinement.cpp guarded_call.cpp imaginary_machine.cpp
