@@ -439,11 +439,15 @@ TEST_F(AColdStart, FromOldDisksGetsItsFormatBackBeforeItIsConfirmed) {
   EXPECT_FALSE(is_held());
 }
 
+// The first format is never noted as a raise, so the empty disks begin in the next build's.
 TEST_F(AColdStart, FromEmptyDisksThatNobodyConfirmsCountsAsNoRaise) {
   lock(olga, "divers");
   pass(300ms);
   cold_start_from({});
-  report(1, [](Report& it) { it.configuration_saved = true; });
+  report(1, [](Report& it) {
+    it.configuration.format = next_build.newest;
+    it.configuration_saved = true;
+  });
   serve(1s);
   ASSERT_TRUE(is_held());
   EXPECT_EQ(machines[0].array.gateway.witness().highest_format(1), 0);

@@ -482,8 +482,13 @@ TEST_F(AWitness, ObjectsToALostLatchThoughAGatewayThatNeverSawItIsConfirmed) {
   EXPECT_FALSE(unit.is_held() || state().in_force.setpoints.run);
 }
 
+// An ancestry that was stored before format 13 does not mark what a confirmation has joined. Only
+// the seal then shows that the latch's history is not the unit's own.
 TEST_F(AWitness, ObjectsToALostLatchThoughItFirstHearsTheUnitAfterTheConfirmation) {
-  for (const GatewaySet left_out : {GatewaySet{}, gateway_1}) {
+  for (const auto& [is_join_marked, left_out] : {std::pair{false, GatewaySet{}},
+                                                 {false, gateway_1},
+                                                 {true, GatewaySet{}},
+                                                 {true, gateway_1}}) {
     latch = {};
     order({.run = true});
     away = GatewaySet::first(1);
@@ -493,6 +498,7 @@ TEST_F(AWitness, ObjectsToALostLatchThoughItFirstHearsTheUnitAfterTheConfirmatio
     latch = {};
     cold_start_from(first_disks);
     confirm_at(0, left_out);
+    if (!is_join_marked) state().ancestry.joined = {};
     away = {};
     talk();
     ASSERT_TRUE(unit.is_held());
