@@ -131,3 +131,5 @@ bugs.toml keeps its 105. Of the 467 in mended.toml, nine are gone and six name a
 | `interface_test.py` | The times of setpoints may be null only in a scenario whose operators send none. A site-wide order is counted as saved, but has a figure of its own. |
 | The judge's claim of a key | It looked for the lowest turbine among its own share of the turbines, and failed where the answer named another. |
 | `HasNoRoomForARestartWhile…`, the reversal in `blades.cpp`, and links of descent with unmarked joins | Each was made stricter, as the reading asked. |
+| `AWitness.ObjectsToALostLatchThoughItFirstHearsTheUnitAfterTheConfirmation` | It had lost its two cases in a format that marks no joins, and so missed `latch-is-lost-while-its-gateway-is-away`. A migrated ancestry may still have such joins. Both cases are back, with the marks cleared. |
+| `AColdStart.FromEmptyDisksThatNobodyConfirmsCountsAsNoRaise` | The newest format is now the first, which never counts as a raise, so it missed `empty-disks-raise-the-format`. The empty disks now begin in the next build's format. Its assertions are unchanged. |
