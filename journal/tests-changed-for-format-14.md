@@ -131,3 +131,5 @@ bugs.toml keeps its 105. Of the 467 in mended.toml, nine are gone and six name a
 | `interface_test.py` | The times of setpoints may be null only in a scenario whose operators send none. A site-wide order is counted as saved, but has a figure of its own. |
 | The judge's claim of a key | It looked for the lowest turbine among its own share of the turbines, and failed where the answer named another. |
 | `HasNoRoomForARestartWhile…`, the reversal in `blades.cpp`, and links of descent with unmarked joins | Each was made stricter, as the reading asked. |
+| The planted bug `dispute-stays-with-a-follower` | After a restart from a disk the leader now waits for the silent gateway anyway, so `ObeysNothingWhileOnlyAFollowerHearsOfALostTrip` passed with the bug. After a crash it does not wait, and the line still matters. That test stays, and the new `ObeysNothingAfterACrashWhileOnlyAFollowerHearsOfALostTrip` catches the bug. |
+| The planted bug `heard-as-soon-as-a-cut-ends` | `OneMayGetAReplicaThatVotesAgainButIsNotYetHeard` caught it only in format 12, whose step did not defer the move of a replica that had just returned. That test and the seeds stay. The two scripted tests of `P7AfterACut` now hold the checker's allowance to the cycle, from both sides. |

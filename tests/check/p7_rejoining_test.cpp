@@ -142,5 +142,42 @@ TEST_F(P7, BreaksWhenACorruptReplicaVotesOn) {
   EXPECT_EQ(broken(), "P7");
 }
 
+// Replica 2 votes all along, but is cut off for longer than a spare waits.
+class P7AfterACut : public ScriptedUnit {
+ protected:
+  void SetUp() override {
+    info.spares = {spare};
+    info.spare_after = 1s;
+    add(0, 0ms, Configured{record<Stepped>(100, 0).parent, {.assignment = {{}, {0, 1, 2}}}});
+    fault(2, FaultKind::cut, 1500ms);
+    serve(150);
+  }
+
+  void move_to_the_spare_after(int cycles) {
+    serve(cycles);
+    const Stepped learnt = record<Stepped>(cycle.value - 1, 2);
+    entries.push_back({now(), {0, 2}, learnt, spare});
+    const Assignment moved{cycle, {0, 1, spare}};
+    serve();
+    const Hash step = record<Stepped>(moved.since.value, 0).hash;
+    add(0, 0ms, Configured{step, {moved.since, moved}});
+    add(0, 0ms, Seated{step, moved});
+  }
+
+  static constexpr HostId spare = 3;
+};
+
+TEST_F(P7AfterACut, HoldsWhenASpareGetsAReplicaThatNeedNotHaveBeenHeardYet) {
+  move_to_the_spare_after(5);
+  const RunReport verdict = report();
+  EXPECT_TRUE(verdict.passed()) << summarize(verdict);
+  EXPECT_EQ(verdict.figures.moves, 1);
+}
+
+TEST_F(P7AfterACut, BreaksWhenASpareGetsAReplicaThatMustHaveBeenHeard) {
+  move_to_the_spare_after(6);
+  EXPECT_THAT(summarize(report()), HasSubstr("spare 3 was given replica 2"));
+}
+
 }  // namespace
 }  // namespace tidal::lab

@@ -447,6 +447,19 @@ TEST_F(AUnitWithAWitness, ObeysNothingWhileOnlyAFollowerHearsOfALostTrip) {
   EXPECT_TRUE(is_commanded());
 }
 
+// After a crash the leader does not wait for a silent gateway, so only its peer's word stops it.
+TEST_F(AUnitWithAWitness, ObeysNothingAfterACrashWhileOnlyAFollowerHearsOfALostTrip) {
+  unit.perform(Mute{gateway_node_index});
+  const auto dispute = [&] {
+    unit.perform(Forge{.from = Insider::gateway_id,
+                       .to = static_cast<ReplicaIndex>((report.membership.leader + 1) % 3),
+                       .message = RunCheck{sample.feedback.run, true}});
+  };
+  EXPECT_EQ(restart_turbine(std::nullopt, 2s, dispute), 2s);
+  run(6s);
+  EXPECT_TRUE(is_commanded());  // once the dispute has lapsed
+}
+
 TEST_F(AUnitWithAWitness, NeedsNoGatewayAfterACrashOfItsTurbinesProcess) {
   unit.perform(Mute{gateway_node_index});
   EXPECT_LE(restart_turbine(std::nullopt, 1s), 350ms);
