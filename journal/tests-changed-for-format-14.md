@@ -133,3 +133,5 @@ bugs.toml keeps its 105. Of the 467 in mended.toml, nine are gone and six name a
 | `HasNoRoomForARestartWhile…`, the reversal in `blades.cpp`, and links of descent with unmarked joins | Each was made stricter, as the reading asked. |
 | `AWitness.ObjectsToALostLatchThoughItFirstHearsTheUnitAfterTheConfirmation` | It had lost its two cases in a format that marks no joins, and so missed `latch-is-lost-while-its-gateway-is-away`. A migrated ancestry may still have such joins. Both cases are back, with the marks cleared. |
 | `AColdStart.FromEmptyDisksThatNobodyConfirmsCountsAsNoRaise` | The newest format is now the first, which never counts as a raise, so it missed `empty-disks-raise-the-format`. The empty disks now begin in the next build's format. Its assertions are unchanged. |
+| The planted bug `dispute-stays-with-a-follower` | After a restart from a disk the leader now waits for the silent gateway anyway, so `ObeysNothingWhileOnlyAFollowerHearsOfALostTrip` passed with the bug. After a crash it does not wait, and the line still matters. That test stays, and the new `ObeysNothingAfterACrashWhileOnlyAFollowerHearsOfALostTrip` catches the bug. |
+| The planted bug `heard-as-soon-as-a-cut-ends` | `OneMayGetAReplicaThatVotesAgainButIsNotYetHeard` caught it only in format 12, whose step did not defer the move of a replica that had just returned. That test and the seeds stay. The two scripted tests of `P7AfterACut` now hold the checker's allowance to the cycle, from both sides. |
