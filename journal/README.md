@@ -142,6 +142,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [migration](migration.md): opening what earlier releases stored
 - [one-harness](one-harness.md): where each outside check now lives, and [its runs](promise-check-runs.md)
 - [tests-under-steal](tests-under-steal.md): which tests fail when the machine withholds CPU, and why
+- [where-the-time-goes](where-the-time-goes.md): the cycle and the cores of 1,000 turbines with a host dead, beside the least that they could need
 - [ci-time](ci-time.md): what made `make test` slow
 - [flaky-tests](flaky-tests.md): real-time tests that failed now and then, and why
 - [sample-log](sample-log.md): the two-hop cycle, what its model changed, and what got worse

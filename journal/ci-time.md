@@ -43,3 +43,16 @@ These are samples in CPU time, from a machine with three times as much work as c
 | A precompiled header of the libraries for clang-tidy | 11.6 s to 11.1, and 34.8 to 48.0. Not kept |
 | Leaving out the analyzer's checks for other systems, such as macOS | a tenth of those two sources' time. Not kept, as it drops checks. The whole analyzer took 56 to 83% of three sources' time |
 | Profiling 45 s of the sanitized tests of laws | a quarter is the sanitizer's checks of copied memory, and no function of ours has 5%. Nothing to take |
+
+## A fourth look: keeping what has not changed
+
+A run took 41 minutes, and a second checkout gained nothing from the first. These are single runs on 32 cores.
+
+| Tried | Result |
+|---|---|
+| ccache with a base folder, and `-fdebug-prefix-map`, so that no object names its checkout | Checkouts share their objects. A cold build of the programs takes 216 s. Kept |
+| Passing over a source whose text, headers and settings clang-tidy has passed before | 13 s to 0.4 for one source. Kept |
+| The same cache for planted bugs and for the last release's build | Kept. With cold caches and a busy machine, they took 847 and 433 s |
+| `make suite`, which builds and runs one folder of tests | After a comment was added to one source, `clock` took 3 s and `gateway`, which has the most tests, 27 s. Kept |
+
+A change to a header that most of the core includes still costs about 100 minutes of CPU.

@@ -723,7 +723,7 @@ It started in its own count and said `late`, as the manual allows. `tidal check`
 | 7 | A stop and an order to run were pipelined and held up, and arrived 0.3 s apart. They undid another's later stop, over HTTP and over Modbus. | The connection's own stop hid the stop beneath it. | Fixed by db1b7816. The same steps hold. |
 | 7 | A held order with a key raised a later limit of 50 kW to 450, four times of four, at a gateway that had been deaf for a moment. | The gateway judged it by a view that counts as current for 40 cycles. | Fixed by db1b7816. The same steps hold. |
 | 1 | A spare started on another host's disk, and marked it as its own. No order was lost. | Any `run.json` counted as a spare's data. | Fixed by 9a0cbf5e. The same steps hold. |
-| 7 | A gateway that could reach neither the units nor its peer answered an export limit with 504, "the order stands". A plain `off` that had been held up since before then lifted it at the other gateway, with no conflict shown. That happened four times of four, and never without the held order. | A gateway looks only for later orders that it or a unit has, and the held order ranks by its arrival. | **Still so at 824b8676.** No limit that was answered 200 was lost. |
+| 7 | A gateway that could reach neither the units nor its peer answered an export limit with 504, "the order stands". A plain `off` that had been held up since before then lifted it at the other gateway, with no conflict shown. That happened four times of four, and never without the held order. | A gateway looks only for later orders that it or a unit has, and the held order ranks by its arrival. | Fixed after these runs: on an old connection, the gateway first asks all the others. Its author turned the steps into a trial, which failed before and holds now. |
 
 ### What held
 
