@@ -24,3 +24,10 @@ whole machine for about 0.4 s fails them, because the product then rightly lets 
 One order did expire so, in `AFaultyLaw`, in some 1,400 runs of tests. The two tests beside it took 3 and 9 s longer than usual,
 and an order waits for its audit entry's sync. In the next 22 minutes, with gigabytes of builds unwritten, four syncs took 0.34
 to 0.48 s. That is the likely cause, but not proven. The builds' files are now synced before the real-time step.
+
+## Two more, in format 14
+
+| Test | Cause | How we know | Change |
+|---|---|---|---|
+| `PromisesHoldThroughReconfiguration`, in `majority_behind_each` | It killed a host just after its evacuation, and did not tell the judge, as it does of every other kill of a machine | All of that host's records ended at cycle 499, though its replicas voted until 501. `tidal check` found P1 held | The judge takes the second before that kill as possibly unwritten, for the turbines that had a replica there. It excuses no missed cycle |
+| `RealTurbinesAreDrivenThroughTheirPlcs` | It sent its one restart as soon as `untested` showed, which can be before the unit decides cycles | Without its pause between polls, that restart was refused with `no_majority` in eight runs of eight | It first waits for a whole unit |

@@ -159,6 +159,8 @@ def a_map_with_signals_that_the_site_lacks_is_refused_with_the_remedy(site: Real
 
 def demand_that_a_restart_leaves_it_untested(site: RealSite, turbine: int) -> None:
     site.wait_for_stop(turbine, "untested")
+    # The stop shows before the unit decides cycles, and until then a restart is refused.
+    site.wait_for("a whole unit", lambda: site.status(turbine).get("whole_replicas") == 3)
     first = site.stop_of(turbine)
     assert "tidal-turbine test" in first["reason"], first
     site.ask("restart", "--turbine", turbine)

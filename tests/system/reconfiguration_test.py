@@ -45,6 +45,10 @@ class Reconfigurer(FaultInjector):
         super().__init__(array, client, seed)
         self._pool = ThreadPoolExecutor()
         self._reload = "--reload", array.reload_command
+        self.evacuated_kills = []
+
+    def record(self):
+        return super().record() | {"evacuated_kills": self.evacuated_kills}
 
     def episodes(self):
         return [
@@ -125,7 +129,9 @@ class Reconfigurer(FaultInjector):
         before, nodes = self._replica_hosts(), self._replicas_on(3)
         self._succeed("drain", 3)
         self._expect(self._replicas_on(FIRST_SPARE) == nodes, "a drained host was not evacuated")
-        self.array.kill(host(3))
+        kill = {"nodes": nodes, "begin": time.monotonic()}
+        self._kill_machines(kill, host(3))  # which may destroy the records of its last votes
+        self.evacuated_kills.append(kill)
         with self._episode("kill a host's controllers", self._replicas_on(0), kills=True):
             self._kill_controllers(0)
         self._launch(host(3))

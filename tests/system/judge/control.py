@@ -168,6 +168,8 @@ def may_be_unwritten(turbine, cycle):
     def end(cut):
         return cut.end if cut.name == "power cut" else cut.dead + SLACK
 
+    if any(at - UNWRITTEN_CYCLES < cycle < at + SLACK for at in turbine.evacuated_kills):
+        return True
     cuts = (fault for fault in turbine.faults if fault.name in RECORD_LOSING_FAULTS)
     return any(cut.begin - UNWRITTEN_CYCLES < cycle < end(cut) for cut in cuts)
 
