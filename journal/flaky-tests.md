@@ -29,5 +29,5 @@ to 0.48 s. That is the likely cause, but not proven. The builds' files are now s
 
 | Test | Cause | How we know | Change |
 |---|---|---|---|
-| `PromisesHoldThroughReconfiguration`, in `majority_behind_each` | It killed a host just after its evacuation, and did not tell the judge, as it does of every other kill of a machine | All of that host's records ended at cycle 499, though its replicas voted until 501. `tidal check` found P1 held | The judge takes the second before that kill as possibly unwritten, for the turbines that had a replica there. It excuses no missed cycle |
+| `PromisesHoldThroughReconfiguration`, in `majority_behind_each` | It killed a host just after its evacuation, and did not tell the judge, as it does of every other kill of a machine | All of that host's records ended at cycle 499, though its replicas voted until 501. `tidal check` found P1 held | The judge takes the second before that kill as possibly unwritten, but only for pairs that include a replica from that host. It excuses no missed cycle |
 | `RealTurbinesAreDrivenThroughTheirPlcs` | It sent its one restart as soon as `untested` showed, which can be before the unit decides cycles | Without its pause between polls, that restart was refused with `no_majority` in eight runs of eight | It first waits for a whole unit |

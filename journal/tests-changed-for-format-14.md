@@ -127,7 +127,7 @@ bugs.toml keeps its 105. Of the 467 in mended.toml, nine are gone and six name a
 
 | Test | Change |
 |---|---|
-| `SharedCores.BlameNoSurvivorThatWasShed` | It tested a rule of the checker, but needed a cold start that fails for some seeds in every build, and its seed became one of those. The scenario is now the case of [SEED-8](bugs/seed-8.md). `P6WithTwoDead.ExcusesASurvivorOnlyIfItSteppedAfterTheWatchdogsStop` holds the rule, from both sides. `SharedCores.StopEveryTurbineWithinFiveCyclesOfLosingTwoHosts` keeps its other demands, but with 175 turbines in place of 200, which is a lighter load. |
+| `SharedCores.BlameNoSurvivorThatWasShed` | It tested a rule of the checker, but needed a cold start that fails for some seeds in every build, and its seed became one of those. The scenario is now the case of [SEED-8](bugs/seed-8.md). `P6WithTwoDead.ExcusesASurvivorOnlyIfItSteppedAfterTheWatchdogsStop` holds the rule, from both sides. `SharedCores.StopEveryTurbineWithinFiveCyclesOfLosingTwoHosts` keeps its other demands, at the same load but with seed 2, since seed 1 fails before its faults begin. |
 | `interface_test.py` | The times of setpoints may be null only in a scenario whose operators send none. A site-wide order is counted as saved, but has a figure of its own. |
 | The judge's claim of a key | It looked for the lowest turbine among its own share of the turbines, and failed where the answer named another. |
 | `HasNoRoomForARestartWhile…`, the reversal in `blades.cpp`, and links of descent with unmarked joins | Each was made stricter, as the reading asked. |

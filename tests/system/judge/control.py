@@ -161,15 +161,17 @@ def agreement(turbine):
             yield f"cycle {row.cycle}: the command is of another revision than the state"
 
 
-def may_be_unwritten(turbine, cycle):
+def may_be_unwritten(turbine, cycle, voters=()):
     """Whether a fault can have destroyed this cycle's records. Once a lost host is dead, the other
-    hosts' records are complete."""
+    hosts' records are complete. An evacuated host takes only its own replica's, so it counts only
+    if that is among `voters`."""
 
     def end(cut):
         return cut.end if cut.name == "power cut" else cut.dead + SLACK
 
-    if any(at - UNWRITTEN_CYCLES < cycle < at + SLACK for at in turbine.evacuated_kills):
-        return True
+    for replica, killed in turbine.evacuated_kills:
+        if replica in voters and killed - UNWRITTEN_CYCLES < cycle < killed + SLACK:
+            return True
     cuts = (fault for fault in turbine.faults if fault.name in RECORD_LOSING_FAULTS)
     return any(cut.begin - UNWRITTEN_CYCLES < cycle < end(cut) for cut in cuts)
 
@@ -188,7 +190,7 @@ def majority_behind_each(turbine):
         pair = {row.replica, turbine.seconders.get(row.cycle)}
         is_backed = len(pair) == 2 and any(pair <= voters for voters in states[row.cycle].values())
         if row.reason != "deputy" and not is_backed:
-            if not may_be_unwritten(turbine, row.cycle):
+            if not may_be_unwritten(turbine, row.cycle, pair):
                 yield f"cycle {row.cycle}: the command that was obeyed had no two voters with one state"
 
 

@@ -269,7 +269,7 @@ def steady_command(turbine):
 
     def is_plain(row):
         near = row.cycle - setpoints.STALE_CYCLES, row.cycle + setpoints.STALE_CYCLES
-        is_excused = control.may_be_unwritten(turbine, row.cycle)
+        is_excused = control.may_be_unwritten(turbine, row.cycle, range(3))
         is_excused |= may_have_cold_started(turbine, *near)
         return row.cycle > turbine.readings[0].got and row.reason != "deputy" and not is_excused
 

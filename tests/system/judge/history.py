@@ -68,7 +68,7 @@ class Turbine:
     plant_faults: list = field(default_factory=list)
     plant_sleeps: list = field(default_factory=list)  # while the test kept the plant paused
     plant_kills: list = field(default_factory=list)
-    evacuated_kills: list = field(default_factory=list)  # of hosts that its replicas had just left
+    evacuated_kills: list = field(default_factory=list)  # the replica that had just left, and when
     stalls: Spans = Spans()
     withheld: Spans = Spans()  # as stalls, but they excuse nothing; see `add_stalls`
     late: Spans = Spans()  # runs of cycles whose sample was late or absent
@@ -356,8 +356,9 @@ def add_faults(turbine, clock, record):
                 times[0] = clock.cycle_of_power_cut(number, fault["begin"])
             turbine.faults.append(Fault(fault["name"], replicas, fault["kills"], *times))
     for kill in record.get("evacuated_kills", []):
-        if any(node[:2] == ["turbine", number] for node in kill["nodes"]):
-            turbine.evacuated_kills.append(clock.cycle(number, kill["begin"]))
+        for node in kill["nodes"]:
+            if node[:2] == ["turbine", number]:
+                turbine.evacuated_kills.append((node[2], clock.cycle(number, kill["begin"])))
     for work in record["planned"]:
         span = (clock.cycle(number, work[key]) for key in ("begin", "end"))
         turbine.planned.append((work["name"], *span))
