@@ -16,7 +16,7 @@
 
 #include "core/base/bounded.hpp"
 #include "core/base/random.hpp"
-#include "core/wire/endpoint.hpp"
+#include "core/wire/datagram.hpp"
 #include "os/shared_memory.hpp"
 #include "os/sockets.hpp"
 #include "plant/simulated_turbine.hpp"

@@ -6,7 +6,7 @@
 
 #include "core/actuator/log_entries.hpp"
 #include "core/unit/output.hpp"
-#include "core/wire/endpoint.hpp"
+#include "core/wire/row.hpp"
 
 namespace tidal {
 

@@ -13,7 +13,7 @@ constexpr int cycles_to_remember_loss = 3000;
 // A replica is sent no backlog once it has been silent for longer than this.
 constexpr int patience_cycles = 3;
 
-constexpr std::size_t frame_room_bytes = limits::frame_bytes - envelope_bytes - 1;
+constexpr std::size_t frame_room_bytes = message_bytes;
 
 // A sample always has room either for its measurements, or for the two parts that can wait.
 static_assert(max_encoded_bytes<SampleFrame>() - frame_room_bytes <=

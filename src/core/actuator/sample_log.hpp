@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "core/actuator/actuator.hpp"
-#include "core/wire/endpoint.hpp"
+#include "core/wire/row.hpp"
 
 namespace tidal {
 

@@ -61,13 +61,11 @@ struct TurbineDiskState {
 };
 
 struct TurbineStart {
-  Incarnation incarnation{};  // random, never zero
+  Incarnation incarnation{};  // its station's
   LocalTime now;
-  Sync sync = Sync::on;
   std::optional<TurbineDiskState> disk_state;  // nothing if the disk is empty or corrupt
   std::optional<Proof> retained;               // from memory that has outlived the last process
   Cycle first_cycle;                           // where to start without a disk state
-  Formats formats;
 
   [[nodiscard]] std::optional<Proof> proof() const {
     if (retained) return retained;

@@ -73,6 +73,7 @@ struct NodeId {
 
   [[nodiscard]] constexpr bool is_replica() const { return index < replicas_per_unit; }
   [[nodiscard]] constexpr bool is_turbine() const { return index == turbine_node_index; }
+  [[nodiscard]] constexpr bool is_in_unit() const { return index <= turbine_node_index; }
   [[nodiscard]] constexpr bool is_gateway() const { return index == gateway_node_index; }
   [[nodiscard]] constexpr bool is_monitor() const { return index == monitor_node_index; }
 

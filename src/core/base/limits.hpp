@@ -13,6 +13,7 @@ namespace tidal::limits {
 inline constexpr std::size_t datagram_bytes = 1472;  // one Ethernet frame, never fragmented
 inline constexpr std::size_t frame_bytes = 1456;     // leaves room for an envelope around it
 inline constexpr std::size_t turbines = 10'000;
+inline constexpr std::size_t units_per_group = 50;
 inline constexpr std::size_t hosts = 2'000;
 inline constexpr std::size_t gateways = 4;
 inline constexpr std::size_t laws = 8;  // in one build

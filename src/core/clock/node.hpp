@@ -1,16 +1,20 @@
-// The interface between a time-triggered node (a replica or a turbine) and the shell that runs it.
-// A node does no I/O and reads no clock, so real processes and the simulator run the same code. The
-// shell's loop is:
+// The interface between a time-triggered node (a group's controller or its station) and the shell
+// that runs it. A node does no I/O and reads no clock, so real processes and the simulator run the
+// same code. The shell's loop is:
 //
 //   node.receive(bytes, arrived)        for each waiting datagram, oldest first
 //   wake = node.advance(now)
+//   node.take_log_entries(record)       calls record(NodeId of a unit's part, entry) for each
 //   send(*node.transmit(now))           until there is none, reading the clock again each time
-//   record node.log_entries(), then call node.clear_log_entries()
 //   sleep until wake.at or, if wake.on_datagram, until a datagram arrives
+//
+// A unit's time is its node's clock plus the unit's lead. `for_each_unit` calls its argument with
+// the NodeId and the lead of each, so that the shell can record every unit's own time.
 #pragma once
 
 #include <concepts>
 #include <optional>
+#include <span>
 
 #include "core/clock/array_clock.hpp"
 
@@ -19,19 +23,30 @@ namespace tidal {
 struct Wake {
   LocalTime at;
   bool on_datagram = false;
-  // If set, the node has nothing to do at `at` unless its turbine has sent a frame since this wake.
+  // If set, the node has nothing to do at `at` unless its station has sent a frame since this wake.
   // The shell then wakes it when one comes, or else at this time.
   std::optional<LocalTime> latest;
 };
 
+// A unit has no clock. Its node reads the clock for it, once for each frame and once in each wake.
+struct Arrival {
+  LocalTime at;
+  ArrayTime time;  // by the node's clock
+};
+
+struct Moment {
+  LocalTime now;
+  ArrayTime time;  // by the node's clock
+  ClockState state = ClockState::cold;
+  Duration error_bound{};
+};
+
 template <typename T>
-concept Node = requires(T node, Bytes bytes, LocalTime now, NodeConfig node_config) {
+concept Node = requires(T node, Bytes bytes, LocalTime now, std::span<const NodeConfig> units) {
   node.receive(bytes, now);
   { node.advance(now) } -> std::same_as<Wake>;
   { node.transmit(now) } -> std::same_as<std::optional<Datagram>>;
-  node.relink(node_config);
-  node.log_entries();
-  node.clear_log_entries();
+  node.relink(units);
   node.set_losing_records(true);
   { node.clock() } -> std::same_as<const ArrayClock&>;
   { node.traffic() } -> std::same_as<const Traffic&>;

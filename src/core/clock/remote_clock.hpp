@@ -15,7 +15,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "core/wire/endpoint.hpp"
+#include "core/wire/row.hpp"
 
 namespace tidal {
 

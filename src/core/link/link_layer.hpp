@@ -11,7 +11,7 @@
 
 #include "core/link/copy_filter.hpp"
 #include "core/link/packer.hpp"
-#include "core/wire/endpoint.hpp"
+#include "core/wire/datagram.hpp"
 
 namespace tidal {
 

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "core/link/envelope.hpp"
-#include "core/wire/endpoint.hpp"
+#include "core/wire/datagram.hpp"
 
 namespace tidal {
 

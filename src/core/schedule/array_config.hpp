@@ -115,6 +115,11 @@ struct ArrayConfig {
   bool stage_in_progress = false;  // replicas may still be on their previous hosts
   SignalCatalog signals{};
 
+  // The size of a group (core/base/group.hpp). A larger station has several groups.
+  TurbineId turbines_per_controller = 1;
+  // Each machine's rate in each direction on each network, if the site has stated it.
+  std::optional<double> link_mbit_s{};
+
   [[nodiscard]] bool in_service(TurbineId turbine) const;
   [[nodiscard]] std::vector<TurbineId> turbines_in_service() const;
   [[nodiscard]] std::vector<HostId> hosts_that_are(HostRole role) const;

@@ -265,6 +265,9 @@ Hash fingerprint_of(const Schedule& schedule) {
 
 Schedule plan(const ArrayConfig& config) {
   Schedule schedule{.config = config, .units = plan_units(config)};
+  for (TurbineId unit = 0; unit < config.turbines; ++unit) {
+    schedule.units[unit].group = {unit, 1, config.in_service(unit) ? 0U : 1U};
+  }
   for (PortAllocator& ports : ports_of(config.gateways)) schedule.gateways.push_back(ports.take());
   for (const HostId host : config.hosts_that_are(HostRole::spare)) {
     PortAllocator ports{config.hosts[host].ports};

@@ -14,6 +14,25 @@ std::vector<NodeId> Schedule::replicas_on(HostId host) const {
   return replicas;
 }
 
+std::vector<Group> Schedule::groups() const {
+  std::vector<Group> all;
+  for (const TurbineId turbine : config.turbines_in_service()) {
+    if (all.empty() || all.back() != units[turbine].group) all.push_back(units[turbine].group);
+  }
+  return all;
+}
+
+std::vector<NodeId> Schedule::controllers_on(HostId host) const {
+  std::vector<NodeId> controllers;
+  for (const Group& group : groups()) {
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      if (units[group.first].replicas[index].host == host)
+        controllers.push_back({group.first, index});
+    }
+  }
+  return controllers;
+}
+
 Instance Schedule::initial_instance(NodeId node) const {
   if (!node.is_replica()) return planned(node);
   const ReplicaPlan& replica = units[node.unit].replicas[node.index];

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "core/base/bounded.hpp"
+#include "core/base/group.hpp"
 #include "core/schedule/array_config.hpp"
 
 namespace tidal {
@@ -44,6 +45,8 @@ struct UnitPlan {
   Address turbine_address;
   Duration phase{};      // see Timetable
   bool retired = false;  // if so, none of its nodes runs, and the rest says where they last ran
+  // All the units of a group have the same `replicas`, plant, address and phase.
+  Group group{};
 };
 
 // An I/O station: consecutive turbines of one plant. They share a phase, so that their frames can
@@ -76,6 +79,16 @@ struct Schedule {
   }
 
   [[nodiscard]] std::vector<NodeId> replicas_on(HostId host) const;
+
+  // Those that have a unit in service, in order.
+  [[nodiscard]] std::vector<Group> groups() const;
+  // The nodes that this plan puts on the host.
+  [[nodiscard]] std::vector<NodeId> controllers_on(HostId host) const;
+  // The node that runs this replica or turbine. A node's own id is returned as it is.
+  [[nodiscard]] NodeId node_of(NodeId part) const {
+    return part.is_in_unit() ? units[part.unit].group.node_of(part) : part;
+  }
+  [[nodiscard]] Instance node_of(Instance part) const { return {node_of(part.node), part.host}; }
 
   // The node on the host that this plan gives it.
   [[nodiscard]] Instance planned(NodeId node) const {

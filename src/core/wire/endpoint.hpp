@@ -39,24 +39,9 @@
 #include "core/base/hash.hpp"
 #include "core/base/time.hpp"
 #include "core/base/working_set.hpp"
-#include "core/wire/frames.hpp"
-#include "core/wire/keys.hpp"
+#include "core/wire/row.hpp"
 
 namespace tidal {
-
-// See core/clock/array_clock.hpp. The order matters: a later state is a better one.
-enum class ClockState : std::uint8_t {
-  cold,            // starting up, and may step at any moment
-  unsynchronized,  // has had array time, but cannot now prove that it is within the bound
-  synchronized,
-  last = synchronized,
-};
-
-// The sender's clock at the moment of sending.
-struct Stamp {
-  ArrayTime time;
-  ClockState state = ClockState::cold;
-};
 
 inline constexpr std::uint8_t frame_mark = 'T';
 
@@ -81,42 +66,6 @@ struct Header {
 
 inline constexpr std::size_t envelope_bytes = max_encoded_bytes<Header>() + sizeof(Tag);
 inline constexpr std::size_t max_frame_bytes = envelope_bytes + max_encoded_bytes<Message>();
-
-// A frame that has passed all checks.
-struct Delivery {
-  NodeId from;
-  Incarnation incarnation{};
-  Stamp stamp;
-  std::optional<Duration> round_trip;  // excludes `held`; negative if either clock has jumped
-  Duration least_round_trip{};  // the same, or a lower bound if the echoed frame is forgotten
-  Duration held{};
-  bool overtaken = false;    // a later frame of the sender's has been delivered already
-  bool follows_gap = false;  // the sender's frame before this one has not arrived
-  bool is_from_learner = false;
-  Formats formats;  // that the sender speaks
-  Message message;  // TimeOnly, if it was in a format that this node does not speak
-};
-
-// A frame to send. `bytes` is valid until the endpoint is next used.
-struct Datagram {
-  NodeId to;
-  Address address;
-  Bytes bytes;
-  HostId host = no_host;    // of `to`
-  bool twice = false;       // a second copy is to follow, in a datagram of its own
-  bool after_save = false;  // see Replica::answer_with_save
-  Duration may_wait{};      // for other frames to share its envelope
-};
-
-struct Traffic {
-  std::uint64_t sent = 0;
-  std::uint64_t sent_for_time = 0;
-  std::uint64_t delivered = 0;
-  std::uint64_t malformed = 0;
-  std::uint64_t forged = 0;          // a wrong tag, or from a node to which there is no link
-  std::uint64_t other_schedule = 0;  // authentic, but the sender has another timing fingerprint
-  std::uint64_t stale = 0;  // replayed, from or for another incarnation, or from a candidate
-};
 
 class Endpoint {
  public:

@@ -69,6 +69,13 @@ std::set<NodeId> distant_peers_on_spare(NodeId self, const Schedule& schedule) {
   return peers;
 }
 
+// See Peer::group.
+Group group_between(NodeId self, NodeId peer, const Schedule& schedule) {
+  if (!self.is_in_unit()) return peer.is_in_unit() ? schedule.units[peer.unit].group : Group{};
+  const Group& own = schedule.units[self.unit].group;
+  return peer.is_in_unit() && peer.unit != own.first ? Group{own.first, 0} : own;
+}
+
 }  // namespace
 
 // SipHash with a 128-bit result: a MAC designed for short inputs, which needs no nonce.
@@ -142,7 +149,8 @@ std::vector<Peer> peers_of(Instance self, const Schedule& schedule, const Keyrin
                      .is_on_spare = schedule.is_spare(partner.host),
                      .shares_zone = zone_of(partner) == zone_of(self),
                      .zone = zone_of(partner),
-                     .second_ip = schedule.second_ip_of(schedule.address_of(partner))});
+                     .second_ip = schedule.second_ip_of(schedule.address_of(partner)),
+                     .group = group_between(self.node, partner.node, schedule)});
   }
   return peers;
 }
@@ -161,9 +169,25 @@ NodeConfig node_config_of(Instance self, const Schedule& schedule, const Keyring
                          .spare_after = schedule.config.spare_after,
                          .ratings = schedule.config.ratings,
                          .second_ip = schedule.second_ip_of(schedule.address_of(self)),
-                         .signals = table_of(schedule.config.signals)};
+                         .signals = table_of(schedule.config.signals),
+                         .group = schedule.units[self.node.unit].group};
   for (const Peer& peer : peers_of(self, schedule, keyring)) node_config.peers.push_back(peer);
   return node_config;
+}
+
+std::vector<NodeConfig> unit_configs_of(Instance node, const Schedule& schedule,
+                                        const Keyring& keyring) {
+  std::vector<NodeConfig> configs;
+  for (const TurbineId unit : schedule.units[node.node.unit].group.units()) {
+    configs.push_back(
+        node_config_of(Instance{{unit, node.node.index}, node.host}, schedule, keyring));
+  }
+  return configs;
+}
+
+std::vector<NodeConfig> unit_configs_of(Instance node, const Schedule& schedule,
+                                        const SiteKey& site_key) {
+  return unit_configs_of(node, schedule, keyring_of({&node, 1}, schedule, site_key));
 }
 
 std::vector<Peer> peers_of(NodeId node, const Schedule& schedule, const Keyring& keyring) {

@@ -66,6 +66,10 @@ struct Peer {
   bool shares_zone = false;     // with this end
   HostId zone = no_host;        // see number_zones
   std::uint32_t second_ip = 0;  // zero if it is not on network 1
+  // The units whose rows the link carries. A distant peer has none. Between a gateway and a
+  // monitor, all rows count as unit 0's.
+  Group group{};
+  LinkBudget budget{};  // of what this end sends
 
   [[nodiscard]] Instance instance() const { return {id, host}; }
   [[nodiscard]] bool has_sealed(Bytes bytes, const Tag& tag) const {
@@ -74,7 +78,8 @@ struct Peer {
   }
 };
 
-// Everything that a replica or a turbine needs from the schedule and the keyring.
+// Everything that a replica or a turbine needs from the schedule and the keyring. Its `peers` are
+// those of its node, so they are the same for all the units of a group.
 struct NodeConfig {
   NodeId self;
   Address address;
@@ -90,11 +95,19 @@ struct NodeConfig {
   Ratings ratings;
   std::uint32_t second_ip = 0;  // as in Peer
   SignalTable signals{};
+  Group group{self.unit};
+
+  [[nodiscard]] NodeId node() const { return group.node_of(self); }
 };
 
 // The keyring must hold all of the node's links.
 std::vector<Peer> peers_of(Instance self, const Schedule& schedule, const Keyring& keyring);
 NodeConfig node_config_of(Instance self, const Schedule& schedule, const Keyring& keyring);
+// For each unit in service of a group's node, in order.
+std::vector<NodeConfig> unit_configs_of(Instance node, const Schedule& schedule,
+                                        const Keyring& keyring);
+std::vector<NodeConfig> unit_configs_of(Instance node, const Schedule& schedule,
+                                        const SiteKey& site_key);
 
 // For the node's planned instance.
 std::vector<Peer> peers_of(NodeId node, const Schedule& schedule, const Keyring& keyring);

@@ -9,7 +9,7 @@
 #include <array>
 #include <vector>
 
-#include "core/wire/endpoint.hpp"
+#include "core/wire/row.hpp"
 
 namespace tidal::gateway {
 

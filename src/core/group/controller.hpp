@@ -1,0 +1,158 @@
+// A group's node on one host: its links, its clock, and one replica of each of the group's units.
+// It wakes once in a cycle, and serves the replicas in their order. Each replica has its own log,
+// leader, membership and stop, and they share nothing but the links, the clock and the disk's sync.
+//
+// A replica whose memory has changed between two wakes is built anew from what it last saved, while
+// the others go on. The rest of the node is covered by `checksum`, which the shell checks.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "core/group/seat_clocks.hpp"
+#include "core/link/node_links.hpp"
+#include "core/unit/replica.hpp"
+
+namespace tidal {
+
+struct ControllerStart {
+  Incarnation incarnation{};  // random, never zero
+  LocalTime now;
+  Laws laws;  // they outlive the controller, as do the hosted ones
+  Guard guard = unguarded;
+  Sync sync = Sync::on;
+  std::uint8_t disk_turn = 0;  // see Replica::awaits_disk_turn
+  Build build;
+  bool holds_for_locks = true;  // see core/unit/seal.hpp. False only in a rig that has no gateway
+};
+
+struct UnitStart {
+  NodeConfig config;
+  std::optional<DiskState> disk{};  // if the disk holds a valid state
+  std::span<const HostedLaw> hosted_laws{};
+  Hash first_law{};  // of a unit that has never run; by default the first of the built-in laws
+};
+
+struct UnitSave {
+  TurbineId unit = 0;
+  const DiskState* state = nullptr;
+};
+
+class Controller {
+ public:
+  // The units are those in service of one group, in order. There is at least one.
+  Controller(const ControllerStart& start, std::span<const UnitStart> units);
+  Controller(const Controller&) = delete;
+  Controller& operator=(const Controller&) = delete;
+
+  // See core/clock/node.hpp.
+  void receive(Bytes bytes, LocalTime arrived, SilentNetworks silent = 0);
+  Wake advance(LocalTime now);
+  std::optional<Datagram> transmit(LocalTime now);
+  void take_log_entries(const auto& record);
+  void for_each_unit(const auto& visit) const {
+    for (const Slot& slot : slots_) visit(slot.id, slot.lead);
+  }
+  [[nodiscard]] const ArrayClock& clock() const { return clock_; }
+  [[nodiscard]] const Traffic& traffic() const { return links_.traffic(); }
+  // Call between wakes. A unit that is no longer listed has been retired.
+  void relink(std::span<const NodeConfig> units);
+  // Call just before a wake, after changing the fingerprints of that unit's hosted laws.
+  void on_laws_changed(TurbineId unit);
+  void set_losing_records(bool losing) { losing_records_ = losing; }
+  void set_lane_load(LaneLoad load) { lane_load_ = load; }
+
+  // After each `advance` the shell takes the states to save. If there are any, it writes them all
+  // on another thread and syncs once. They stay valid and unchanged until it calls `save_finished`,
+  // which can wait for a wake, and until then it is given no others. Frames of this wake that are
+  // marked `after_save` are to be sent, in their order, as soon as that sync has succeeded, and
+  // never otherwise.
+  std::span<const UnitSave> take_saves();
+  void save_finished(bool synced) { save_outcome_ = synced; }
+
+  // What the node remembers between wakes, apart from its replicas. If it has changed while the
+  // node slept, memory is corrupt, and the shell must start a new controller from the disk.
+  [[nodiscard]] Regions regions();
+  [[nodiscard]] Hash checksum() { return checksum_of(regions()); }
+  // For fault injection between wakes. The bit is in the unit's law's memory, as if it had flipped
+  // during a wake. With `anywhere`, it is in anything that the replica's checksum covers or the
+  // node's does.
+  void flip_state_bit(TurbineId unit, std::size_t bit, bool anywhere);
+
+  // What every wake uses, besides this object.
+  void add_to(WorkingSet& pages) const;
+
+  // Null if the unit is not in service here, or is waiting to be built anew.
+  [[nodiscard]] const Replica* replica(TurbineId unit) const;
+  [[nodiscard]] bool is_catching_up() const;  // every replica that is assigned here
+  [[nodiscard]] bool is_assigned() const;     // any replica
+  [[nodiscard]] BranchCounts branches() const;
+
+ private:
+  struct Origin;  // what a replica is built from
+
+  struct Slot {
+    NodeId id;
+    bool is_awake = true;  // its checksum has been checked since it was last taken
+    bool is_saving = false;
+    bool is_active = false;  // assigned or learning. These three are as of its last use
+    UnitHosts hosts{};
+    Duration lead{};
+    Hash checksum{};
+    Regions sealed{};
+    std::unique_ptr<Replica> replica{};
+    std::shared_ptr<Origin> origin{};
+  };
+
+  Slot* slot_of(TurbineId unit);
+  Replica* awaken(Slot& slot);
+  void rebuild(Slot& slot, LocalTime now);
+  static void take_note_of(Slot& slot);
+  static void seal(Slot& slot);
+  bool reads_clock_of(const Delivery& frame, LocalTime arrived);
+  Moment keep_time(LocalTime now);
+  void finish_saves(bool synced);
+  void serve(Slot& slot, const Moment& moment, bool may_save);
+  void send_time(const Moment& moment);
+  [[nodiscard]] bool is_idle() const;
+  [[nodiscard]] Wake next_wake(const Moment& moment) const;
+
+  // From here to `clock_` is one region of the checksum.
+  ControllerStart start_;
+  NodeId self_;
+  Timetable timetable_;
+  Bounded<Instance, limits::distant_peers> distant_peers_;
+  SeatClocks seat_clocks_;
+  Cycle cycle_;
+  Cycle told_time_in_;
+  int early_time_frames_ = 3;  // still to send. The first are answered only with challenges
+  ArrayClock clock_;
+
+  NodeLinks links_;
+  std::vector<Slot> slots_;
+  std::vector<UnitSave> saves_;  // that the shell is to write, or is writing
+  std::vector<std::shared_ptr<Origin>> saved_from_;  // keeps those alive if their unit is retired
+  bool has_new_saves_ = false;
+  std::optional<bool> save_outcome_;
+  bool losing_records_ = false;
+  LaneLoad lane_load_;
+  std::vector<NodeId> found_corrupt_;  // since the log was last taken
+  BranchCounts earlier_branches_{};    // of replicas that are gone
+};
+
+void Controller::take_log_entries(const auto& record) {
+  for (const NodeId id : found_corrupt_) {
+    record(id, ReplicaLogEntry{Event{{}, EventKind::corrupt, id.index}});
+  }
+  found_corrupt_.clear();
+  for (Slot& slot : slots_) {
+    if (!slot.replica) continue;
+    for (const ReplicaLogEntry& entry : slot.replica->log_entries()) record(slot.id, entry);
+    slot.replica->clear_log_entries();
+  }
+}
+
+static_assert(Node<Controller>);
+
+}  // namespace tidal

@@ -1,0 +1,50 @@
+// The links of a gateway or a spare's monitor, which reach every unit of the array. Its user deals
+// with the replicas of single units, and need not know which node runs each.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "core/wire/row.hpp"
+
+namespace tidal {
+
+class NodeLinks;
+class UnitLinks;
+
+class ArrayLinks {
+ public:
+  ArrayLinks(NodeId self, Incarnation incarnation, Hash schedule, Duration cycle,
+             std::span<const Peer> peers, Formats formats = {});
+  ArrayLinks(ArrayLinks&& other) noexcept;
+  ArrayLinks& operator=(ArrayLinks&& other) noexcept;
+  ~ArrayLinks();
+
+  void relink(std::span<const Peer> peers);
+
+  // After `open`, `next` gives each message of the frame that is to be read, and then null.
+  void open(Bytes bytes, LocalTime arrived);
+  const Delivery* next();
+
+  // To a replica's assigned instance, or to a gateway. It is dropped if it has not left in time.
+  void post(NodeId to, const Message& message, LocalTime not_after = LocalTime::max());
+  std::optional<Datagram> transmit(LocalTime now);
+
+  [[nodiscard]] const Assignment& assignment(TurbineId unit) const;
+  // Of a replica's instance, whether it is assigned or a candidate, or of a monitor.
+  [[nodiscard]] std::optional<LocalTime> last_heard(Instance peer) const;
+  [[nodiscard]] bool speaks(Instance peer, Format format) const;
+  [[nodiscard]] Formats formats() const;
+  [[nodiscard]] const Traffic& traffic() const;
+
+ private:
+  NodeId self_;
+  std::unique_ptr<NodeLinks> node_;
+  std::vector<UnitLinks> units_;  // by turbine
+  bool is_open_ = false;
+  LocalTime arrived_;  // of the frame that is
+};
+
+}  // namespace tidal
