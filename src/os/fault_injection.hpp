@@ -110,7 +110,8 @@ struct alignas(64) FaultControls {
   std::atomic<Duration> clock_stepped;  // the sum of all steps so far
   std::atomic<bool> drift_forced;       // if false, `drift_ppm` is ignored
   std::atomic<double> drift_ppm;
-  std::atomic<std::uint32_t> flips;  // each increment makes a replica flip `flipped_bit`
+  std::atomic<std::uint32_t> flips;  // each increment makes a controller flip `flipped_bit`
+  std::atomic<TurbineId> flipped_unit;
   std::atomic<std::uint32_t> flipped_bit;
   std::atomic<bool> flips_anywhere;
 
@@ -133,11 +134,14 @@ struct alignas(64) FaultControls {
   Address forger;
   Random link_random{0};
 
-  // Written by a replica. They go stale while it is dead or paused.
-  std::atomic<bool> leading;
-  std::atomic<Cycle> assigned_since;  // of the last Assignment to this instance's host
+  // Written by a controller. They go stale while it is dead or paused.
+  std::atomic<bool> leading;             // more than half of its units
+  std::atomic<std::uint64_t> units_led;  // bit n is for the group's first unit plus n
+  std::atomic<Cycle> assigned_since;     // of the last Assignment to this host, in any unit
   std::atomic<TrueTime> stopped_itself_at;
-  std::atomic<std::int64_t> unsynced_offset;  // of a write not yet synced, plus one; else zero
+  // The slots of its store that have been written and not yet synced, and the size of each.
+  std::array<std::atomic<bool>, 2 * limits::units_per_group> unsynced_slots;
+  std::atomic<std::size_t> slot_bytes;
 };
 
 class LabMemory {

@@ -94,11 +94,13 @@ MemoryWindow SharedArgs::window_for(std::size_t node_configs) {
   return {0, sizeof(ArgsHeader) + node_configs * sizeof(NodeConfig)};
 }
 
-std::optional<NodeConfig> SharedArgs::node_config_of(NodeId node) const {
-  const std::span node_configs{reinterpret_cast<const NodeConfig*>(&header() + 1),
-                               header().node_configs};
-  const auto found = std::ranges::lower_bound(node_configs, node, {}, &NodeConfig::self);
-  return found != node_configs.end() && found->self == node ? std::optional{*found} : std::nullopt;
+void SharedArgs::copy_configs_of(NodeId node, std::vector<NodeConfig>& units) const {
+  const std::span all{reinterpret_cast<const NodeConfig*>(&header() + 1), header().node_configs};
+  units.clear();
+  for (auto each = std::ranges::lower_bound(all, node, {}, &NodeConfig::self);
+       each != all.end() && each->node() == node && units.size() < units.capacity(); ++each) {
+    units.push_back(*each);
+  }
 }
 
 ChildContext::ChildContext() {

@@ -8,7 +8,7 @@
 // never waits for a child.
 //
 // Unpacking the arguments allocates, which the thread that runs the cycle may not do. So the memory
-// also holds a plain copy of each node's NodeConfig. Polling it for a change costs one load.
+// also holds a plain copy of each unit's NodeConfig. Polling it for a change costs one load.
 #pragma once
 
 #include <sys/types.h>
@@ -45,27 +45,30 @@ class SharedArgs {
   explicit SharedArgs(std::size_t max_configs);
   explicit SharedArgs(Descriptor inherited);
 
-  // `node_configs` must be sorted by node. If this throws InputError, the old version remains.
+  // `node_configs` has one for each unit, in order. If this throws InputError, the old version
+  // remains.
   void publish(Bytes args, std::span<const NodeConfig> node_configs);
 
   [[nodiscard]] Version version() const { return header().version; }
   [[nodiscard]] VersionedArgs read() const;  // retries until no write is in progress
   [[nodiscard]] int descriptor() const { return file_.number(); }
 
-  // Passes each new NodeConfig to a node. Never waits or allocates.
+  // Passes each new version of its units' configs to a node. Never waits or allocates, once built.
   class NodeConfigReader {
    public:
-    NodeConfigReader(const SharedArgs& shared_args, NodeId self)
-        : shared_args_(shared_args), self_(self) {}
+    NodeConfigReader(const SharedArgs& shared_args, NodeId self, std::size_t most_units = 1)
+        : shared_args_(shared_args), self_(self) {
+      units_.reserve(most_units);
+    }
 
     void update(auto& node) {
       const Version version = shared_args_.version();
       if (version == seen_ || version % 2 != 0) return;
-      const std::optional<NodeConfig> node_config = shared_args_.node_config_of(self_);
+      shared_args_.copy_configs_of(self_, units_);
       std::atomic_thread_fence(std::memory_order_acquire);
       if (shared_args_.version() != version) return;  // that copy may be torn
-      if (node_config) node.relink(*node_config);
-      is_withdrawn_ = !node_config;
+      is_withdrawn_ = units_.empty();
+      if (!is_withdrawn_) node.relink(std::span<const NodeConfig>{units_});
       seen_ = version;
     }
 
@@ -77,6 +80,7 @@ class SharedArgs {
    private:
     const SharedArgs& shared_args_;
     NodeId self_;
+    std::vector<NodeConfig> units_;
     Version seen_ = 0;
     bool is_withdrawn_ = false;
   };
@@ -94,7 +98,7 @@ class SharedArgs {
   [[nodiscard]] ArgsHeader& header() const {
     return *reinterpret_cast<ArgsHeader*>(mapping_.bytes().data());
   }
-  [[nodiscard]] std::optional<NodeConfig> node_config_of(NodeId node) const;
+  void copy_configs_of(NodeId node, std::vector<NodeConfig>& units) const;  // up to its capacity
 
   Descriptor file_;
   Mapping mapping_;  // of the header and of room for `max_configs` node configs

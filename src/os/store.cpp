@@ -18,14 +18,14 @@ namespace {
 
 // Follows the checksum, which covers this header and the value.
 struct SlotHeader {
-  std::uint16_t format = 0;
+  Format format = 0;
+  std::uint8_t other_stores = 0;  // in the same file
   std::uint64_t sequence = 0;
   std::uint32_t value_bytes = 0;
 };
 
 struct SlotContents {
-  std::uint16_t format = 0;
-  std::uint64_t sequence = 0;
+  SlotHeader header;
   Bytes value;
 };
 
@@ -44,7 +44,7 @@ std::optional<SlotContents> contents_of(Bytes slot) {
   const Bytes covered =
       slot.subspan(sizeof(Hash), max_encoded_bytes<SlotHeader>() + header.value_bytes);
   if (hash_bytes(covered) != checksum) return std::nullopt;
-  return SlotContents{header.format, header.sequence, covered.last(header.value_bytes)};
+  return SlotContents{header, covered.last(header.value_bytes)};
 }
 
 Descriptor open_folder(const std::filesystem::path& folder) {
@@ -65,22 +65,25 @@ bool write_all(const Descriptor& file, std::size_t offset, Bytes bytes) {
 
 }  // namespace
 
-Store::Store(File& file, std::size_t most_value_bytes, Formats formats)
-    : file_(file), slot_(slot_bytes(most_value_bytes)) {
+Store::Store(File& file, std::size_t most_value_bytes, Formats formats, StorePlace place)
+    : file_(file), place_(place), slot_(slot_bytes(most_value_bytes)) {
   for (const std::size_t index : {0U, 1U}) {
-    if (!file_.read(index * slot_.size(), slot_)) {
+    if (!file_.read(offset_of(index), slot_)) {
       read_error_ = errno;
       continue;
     }
     const auto contents = contents_of(slot_);
-    if (contents && !formats.reads_file(contents->format)) foreign_format_ = contents->format;
-    if (!contents || foreign_format_ || contents->sequence <= sequence_) continue;
+    if (!contents) continue;
+    const SlotHeader& header = contents->header;
+    if (!formats.reads_file(header.format)) foreign_format_ = header.format;
+    if (header.other_stores + 1U != place_.of) foreign_layout_ = header.other_stores + 1U;
+    if (!is_loaded() || header.sequence <= sequence_) continue;
     found_.emplace(contents->value.begin(), contents->value.end());
-    found_format_ = static_cast<Format>(contents->format);
-    sequence_ = contents->sequence;
+    found_format_ = header.format;
+    sequence_ = header.sequence;
     free_slot_ = 1 - index;
   }
-  if (foreign_format_ || read_error_) found_.reset();
+  if (!is_loaded()) found_.reset();
   found_unsynced_ = found_.has_value();
 }
 
@@ -90,6 +93,11 @@ std::size_t Store::file_bytes(std::size_t most_value_bytes) {
 
 void Store::require_loaded(const std::filesystem::path& folder) const {
   require_readable(folder, foreign_format_);
+  if (foreign_layout_) {
+    throw InputError(folder.string() + " was saved by a group of " +
+                     std::to_string(*foreign_layout_) + " turbines, but the config makes it one of " +
+                     std::to_string(place_.of) + regrouping_advice);
+  }
   if (!read_error_) return;
   throw std::system_error(*read_error_, std::generic_category(),
                           "the store in " + folder.string() +
@@ -98,7 +106,7 @@ void Store::require_loaded(const std::filesystem::path& folder) const {
 
 bool Store::write(Bytes value, Format format) {
   written_ = false;
-  if (foreign_format_ || read_error_) return false;
+  if (!is_loaded()) return false;
 
   // If the previous process was killed between a write and its sync, the only durable value is in
   // the older slot. That slot may not be overwritten until the newer one is synced.
@@ -106,12 +114,13 @@ bool Store::write(Bytes value, Format format) {
 
   ++sequence_;
   fill_slot(format, value);
-  written_ = file_.write(free_slot_ * slot_.size(), slot_);
+  written_ = file_.write(offset_of(free_slot_), slot_);
   return written_;
 }
 
-bool Store::sync() {
-  bool synced = (!found_unsynced_ || rewrite_found()) && file_.sync();
+bool Store::sync() { return finish_sync(prepare_sync() && file_.sync()); }
+
+bool Store::finish_sync(bool synced) {
   if (synced) found_unsynced_ = false;
   if (synced && written_ && is_outranked()) synced = false;
   if (synced && written_) free_slot_ = 1 - free_slot_;
@@ -119,15 +128,17 @@ bool Store::sync() {
   return synced;
 }
 
-// The previous process may have written it, and seen its sync fail. Another sync would skip it.
-bool Store::rewrite_found() {
+// The previous process may have written what was found, and seen its sync fail. Another sync would
+// skip it.
+bool Store::prepare_sync() {
+  if (!found_unsynced_) return true;
   fill_slot(found_format_, *found_);
-  return file_.rewrite((1 - free_slot_) * slot_.size(), slot_);
+  return file_.rewrite(offset_of(1 - free_slot_), slot_);
 }
 
 void Store::fill_slot(Format format, Bytes value) {
   Encoder covered{std::span{slot_}.subspan(sizeof(Hash))};
-  covered.put(SlotHeader{format, sequence_, static_cast<std::uint32_t>(value.size())});
+  covered.put(SlotHeader{format, static_cast<std::uint8_t>(place_.of - 1), sequence_, static_cast<std::uint32_t>(value.size())});
   covered.put_raw(value);
   Encoder{slot_}.put(hash_bytes(covered.bytes()));
 }
@@ -135,10 +146,10 @@ void Store::fill_slot(Format format, Bytes value) {
 // Somebody may have put another copy of the file in its place. If a restart would prefer that
 // copy's other slot to what was just written, the next write gets a higher sequence number.
 bool Store::is_outranked() {
-  if (!file_.read((1 - free_slot_) * slot_.size(), slot_)) return false;
+  if (!file_.read(offset_of(1 - free_slot_), slot_)) return false;
   const auto other = contents_of(slot_);
-  if (!other || other->sequence < sequence_) return false;
-  sequence_ = other->sequence;
+  if (!other || other->header.sequence < sequence_) return false;
+  sequence_ = other->header.sequence;
   return true;
 }
 
@@ -241,7 +252,10 @@ bool DiskFile::read(std::size_t offset, std::span<std::byte> bytes) {
 
 bool DiskFile::write(std::size_t offset, Bytes bytes) {
   if (has_fault(DiskFault::full) || !prepare()) return false;
-  if (controls_ != nullptr) controls_->unsynced_offset = static_cast<std::int64_t>(offset) + 1;
+  if (controls_ != nullptr) {
+    controls_->slot_bytes = bytes.size();
+    controls_->unsynced_slots.at(offset / bytes.size()) = true;
+  }
   return write_all(file_, offset, bytes);
 }
 
@@ -252,7 +266,7 @@ bool DiskFile::rewrite(std::size_t offset, Bytes bytes) {
 bool DiskFile::sync() {
   if (controls_ != nullptr) std::this_thread::sleep_for(controls_->disk_delay.load());
   if (has_fault(DiskFault::failing) || !prepare() || ::fdatasync(file_.number()) != 0) return false;
-  if (controls_ != nullptr) controls_->unsynced_offset = 0;
+  if (controls_ != nullptr) std::ranges::fill(controls_->unsynced_slots, false);
   // A file that has been deleted or replaced still takes writes, but no restart will find them.
   prepared_ = is_file_at(path_, file_);
   return prepared_;

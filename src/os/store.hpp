@@ -1,8 +1,8 @@
 // Keeps one value through crashes and power cuts, in a file of two slots.
 //
-// A slot holds a checksum, a format, a sequence number and the value. A write goes to the slot that
-// does not hold the last synced value, so a torn or lost write cannot destroy that value. Loading
-// takes the intact slot with the higher sequence number.
+// A slot holds a checksum, a format, the number of stores in the file, a sequence number and the
+// value. A write goes to the slot that does not hold the last synced value, so a torn or lost write
+// cannot destroy that value. Loading takes the intact slot with the higher sequence number.
 //
 // The layout of a slot is the same in every format, and only the value's encoding differs. So a
 // build can tell a damaged slot, which it may reuse, from one that a newer build wrote, which it
@@ -36,6 +36,16 @@ class File {
   virtual bool sync() = 0;
 };
 
+// Stores of one size may share a file, one after another. See os/group_store.hpp.
+struct StorePlace {
+  std::size_t index = 0;
+  std::size_t of = 1;
+};
+
+inline constexpr const char* regrouping_advice =
+    "; it is untouched: give turbines_per_controller and turbines_per_station the values that the "
+    "site was set up with, or move the folder away to start empty";
+
 class Store {
  public:
   // Slots never share a block, so a torn write cannot reach the other one.
@@ -43,7 +53,7 @@ class Store {
   static constexpr std::size_t header_bytes = 22;  // of a slot, with its checksum
 
   // Loads the newest intact value. It may come from the page cache, and not be durable yet.
-  Store(File& file, std::size_t most_value_bytes, Formats formats = {});
+  Store(File& file, std::size_t most_value_bytes, Formats formats = {}, StorePlace place = {});
 
   // The size of the file that such a store uses.
   static std::size_t file_bytes(std::size_t most_value_bytes);
@@ -58,7 +68,12 @@ class Store {
   // The errno of a read that failed. Nothing is found then, and all writes fail.
   [[nodiscard]] std::optional<int> read_error() const { return read_error_; }
 
-  // Throws unless `found` is all that the disk has: InputError for a foreign format, and
+  // Whether `found` is all that the disk has. If not, all writes fail.
+  [[nodiscard]] bool is_loaded() const {
+    return !foreign_format_ && !foreign_layout_ && !read_error_;
+  }
+
+  // Throws unless it is: InputError for a foreign format or another number of stores, and
   // std::system_error for a failed read, which another try may get past.
   void require_loaded(const std::filesystem::path& folder) const;
 
@@ -66,19 +81,29 @@ class Store {
   bool write(Bytes value, Format format);
   bool sync();
 
+  // Stores that share a file can share its sync. Each calls the first before it, and the second
+  // after. A write makes a sync of its own while `is_found_unsynced`.
+  bool prepare_sync();
+  bool finish_sync(bool synced);
+  [[nodiscard]] bool is_found_unsynced() const { return found_unsynced_; }
+
  protected:
   void mark_unreadable() { foreign_format_ = found_format_; }
 
  private:
-  bool rewrite_found();
+  [[nodiscard]] std::size_t offset_of(std::size_t slot) const {
+    return (2 * place_.index + slot) * slot_.size();
+  }
   void fill_slot(Format format, Bytes value);
   bool is_outranked();
 
   File& file_;
+  StorePlace place_;
   std::vector<std::byte> slot_;
   std::optional<std::vector<std::byte>> found_;
   Format found_format_ = newest_format;
   std::optional<std::uint16_t> foreign_format_;
+  std::optional<std::size_t> foreign_layout_;  // how many stores a slot says that the file has
   std::optional<int> read_error_;
   std::uint64_t sequence_ = 0;
   std::size_t free_slot_ = 0;  // the slot that may be overwritten
@@ -94,7 +119,8 @@ class StoreOf : private Store {
   static constexpr std::size_t room_bytes = slot_bytes - header_bytes;
   static_assert(max_encoded_bytes<T>() <= room_bytes, "keep what does not fit in another file");
 
-  explicit StoreOf(File& file, Formats formats = {}) : Store(file, room_bytes, formats) {
+  explicit StoreOf(File& file, Formats formats = {}, StorePlace place = {})
+      : Store(file, room_bytes, formats, place) {
     if (Store::found() && !found()) mark_unreadable();
   }
 
@@ -108,7 +134,11 @@ class StoreOf : private Store {
     const Format format = std::max(format_to_save(value), at_least);
     return Store::write(Encoded<T>{value, format}.bytes(), format);
   }
+  using Store::finish_sync;
   using Store::foreign_format;
+  using Store::is_found_unsynced;
+  using Store::is_loaded;
+  using Store::prepare_sync;
   using Store::read_error;
   using Store::require_loaded;
   using Store::sync;

@@ -66,7 +66,7 @@ TEST_F(Keyrings, OnlyNeighbouringStepsOfARotationUnderstandEachOther) {
 TEST_F(Keyrings, ANodeThatSleptThroughTwoChangesIsGivenTheLastOnce) {
   struct {
     std::vector<NodeConfig> given;
-    void relink(const NodeConfig& node_config) { given.push_back(node_config); }
+    void relink(std::span<const NodeConfig> units) { given.push_back(units.front()); }
   } node;
   const std::vector<Instance> nodes = host.instances(schedule);
   os::SharedArgs shared_args{nodes.size()};

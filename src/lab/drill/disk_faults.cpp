@@ -24,8 +24,9 @@ std::string read_image(const std::filesystem::path& file) {
   return image.str();
 }
 
-void overwrite(const std::filesystem::path& file, std::int64_t offset, const std::string& bytes) {
-  std::fstream{file, std::ios::in | std::ios::out | std::ios::binary}.seekp(offset) << bytes;
+void overwrite(const std::filesystem::path& file, std::size_t offset, const std::string& bytes) {
+  std::fstream opened{file, std::ios::in | std::ios::out | std::ios::binary};
+  opened.seekp(static_cast<std::streamoff>(offset)) << bytes;
 }
 
 std::string corrupted(std::string image) {
@@ -67,15 +68,19 @@ DiskFaults::Image DiskFaults::image_before(Instance node, TrueTime time, std::si
 void DiskFaults::apply(Instance node, const std::filesystem::path& file, DiskFate fate,
                        TrueTime killed_at) {
   if (fate == DiskFate::keep) return;  // an unsynced slot stays marked, for a later kill
-  // One more than the slot's offset, or zero if all is synced.
-  const std::int64_t unsynced = lab_.controls(node).unsynced_offset.exchange(0);
+  os::FaultControls& controls = lab_.controls(node);
+  std::vector<std::size_t> unsynced;
+  for (std::size_t slot = 0; slot < controls.unsynced_slots.size(); ++slot) {
+    if (controls.unsynced_slots.at(slot).exchange(false)) unsynced.push_back(slot);
+  }
   const Image image = read_image(file);
   std::error_code already_gone;
   switch (fate) {
     case DiskFate::keep: break;
     case DiskFate::unsynced_lost:
-      if (unsynced == 0) break;
-      overwrite(file, unsynced - 1, Image(image.size() / 2, '\0'));
+      for (const std::size_t slot : unsynced) {
+        overwrite(file, slot * controls.slot_bytes, Image(controls.slot_bytes, '\0'));
+      }
       break;
     case DiskFate::empty: std::filesystem::remove(file, already_gone); break;
     case DiskFate::stale:

@@ -10,7 +10,8 @@ constexpr std::size_t block_bytes = 4096;
 }  // namespace
 
 bool SimulatedDisk::read(std::size_t offset, std::span<std::byte> bytes) {
-  std::copy_n(cache_.data() + offset, bytes.size(), bytes.data());
+  std::ranges::fill(bytes, std::byte{});
+  if (offset < cache_.size()) std::copy_n(cache_.data() + offset, bytes.size(), bytes.data());
   return true;
 }
 

@@ -13,7 +13,8 @@ constexpr std::size_t block_bytes = 4096;
 
 struct SlotHeaderV11 {
   std::uint64_t checksum = 0;  // of the rest of this header, and the value
-  std::uint16_t format = 0;
+  std::uint8_t format = 0;
+  std::uint8_t other_stores = 0;  // zero in every old format
   std::uint64_t sequence = 0;
   std::uint32_t value_bytes = 0;
 };

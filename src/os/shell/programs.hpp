@@ -1,8 +1,9 @@
 // The two real-time programs, and the launch arguments that their supervisor gives them.
 //
-// tidal-controller runs one replica, or the communication controller of a host. tidal-plant runs
-// many simulated turbines on a few threads, each turbine with its own oscillator. A running plant
-// can lose turbines but never gain any: those that a stage adds get a new process.
+// tidal-controller runs one group's controller, or the communication controller of a host.
+// tidal-plant runs many stations of simulated turbines on a few threads, each station with its own
+// oscillator. A running plant can lose turbines but never gain any: those that a stage adds get a
+// new process.
 #pragma once
 
 #include <map>
@@ -19,14 +20,17 @@
 
 namespace tidal::os {
 
-// For one replica or one turbine.
+// For one node of a group: a controller or a station.
 struct NodeArgs {
-  NodeConfig node_config;
+  std::vector<NodeConfig> units;  // those in service, in order. There is at least one
   Crystal crystal;
   TrueTime origin;  // of its oscillator, which keeps running through restarts
   Sync sync = Sync::on;
   Core core = 0;
   MemoryWindow records;
+
+  [[nodiscard]] Instance self() const { return {units.front().node(), units.front().host}; }
+  [[nodiscard]] const Timing& timing() const { return units.front().timetable.timing; }
 };
 
 struct ControllerArgs {
@@ -60,7 +64,7 @@ struct LanesArgs {
 inline constexpr std::string_view lanes_title = "lanes of";
 
 struct PlantArgs {
-  std::vector<NodeArgs> turbines;  // those with the same core share a thread
+  std::vector<NodeArgs> stations;  // one for each group. Those with the same core share a thread
   std::string data_folder;
   SeaState sea;
   Cycle first_cycle;

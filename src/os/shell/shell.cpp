@@ -7,9 +7,6 @@
 namespace tidal::os {
 namespace {
 
-constexpr Duration totals_period = 1s;
-static_assert(totals_period % clock_probe_period == 0ns);
-
 // After a long pause, probes older than this are skipped so that they do not fill the ring.
 constexpr Duration oldest_probe = 2s;
 
@@ -30,9 +27,9 @@ bool is_command(const Datagram& datagram) {
 }  // namespace
 
 NodeShell::NodeShell(const NodeArgs& args, RecordRing& records, const ChildContext& context)
-    : self_{args.node_config.self, args.node_config.host},
+    : self_(args.self()),
       incarnation_(random_incarnation()),
-      node_configs_(context.shared_args(), self_.node),
+      node_configs_(context.shared_args(), self_.node, args.units.size()),
       oscillator_(args.crystal, args.origin),
       records_(records),
       next_probe_(first_probe_after(true_now())),
@@ -41,8 +38,8 @@ NodeShell::NodeShell(const NodeArgs& args, RecordRing& records, const ChildConte
   if (controls_ != nullptr) follow_lab_clock();
 }
 
-[[gnu::flatten]] void NodeShell::record(TrueTime at, const Record& record) {
-  records_.push(Encoded<Entry>{{at, self_.node, record, self_.host}}.bytes());
+[[gnu::flatten]] void NodeShell::record_of(NodeId part, TrueTime at, const Record& record) {
+  records_.push(Encoded<Entry>{{at, part, record, self_.host}}.bytes());
 }
 
 void NodeShell::record_totals(const Traffic& traffic, TrueTime at) {
@@ -50,16 +47,8 @@ void NodeShell::record_totals(const Traffic& traffic, TrueTime at) {
                  incarnation_, link_counts_.added_to(traffic), {wakes_, link_counts_.bytes_sent}});
 }
 
-// Records the clock probes that fell due while the node slept. Its clock has not been adjusted
-// since, so the readings at those instants can still be computed.
-void NodeShell::record_measurements(const ArrayClock& clock, const Traffic& traffic,
-                                    TrueTime woke) {
+void NodeShell::skip_old_probes(TrueTime woke) {
   next_probe_ = std::max(next_probe_, first_probe_after(woke - oldest_probe));
-  for (; next_probe_ <= woke; next_probe_ += clock_probe_period) {
-    const LocalTime then = oscillator_.read(next_probe_);
-    record(next_probe_, ClockProbe{clock.estimate(then), clock.state(then)});
-    if (next_probe_.time_since_epoch() % totals_period == 0ns) record_totals(traffic, next_probe_);
-  }
 }
 
 void NodeShell::follow_lab_clock() {

@@ -1,6 +1,7 @@
 // Connects one node to its oscillator and its record ring. One wake of the loop in
 // core/clock/node.hpp is `prepare`, `deliver` for each frame, `advance` and `transmit`. None of
-// them blocks or allocates.
+// them blocks or allocates. Log entries and clock probes are recorded under the id of their unit's
+// replica or turbine, and all else under the node's.
 #pragma once
 
 #include "core/clock/node.hpp"
@@ -25,7 +26,7 @@ class NodeShell {
 
   void prepare(Node auto& node) {
     const TrueTime woke = true_now();
-    if (woke >= next_probe_) record_measurements(node.clock(), node.traffic(), woke);
+    if (woke >= next_probe_) record_measurements(node, woke);
     node.set_losing_records(records_.is_losing());
     if (controls_ != nullptr) follow_lab_clock();
     node_configs_.update(node);  // safe here, because the outbox is empty
@@ -62,20 +63,39 @@ class NodeShell {
   [[nodiscard]] const std::byte* next_record() const { return records_.next_place(); }
 
   void add(const LinkCounts& counts) { link_counts_ += counts; }
-  void record(TrueTime at, const Record& record);
+  void record(TrueTime at, const Record& record) { record_of(self_.node, at, record); }
+  void record_of(NodeId part, TrueTime at, const Record& record);
   void record_totals(const Traffic& traffic, TrueTime at);
 
  private:
   void record_log_entries(Node auto& node) {
-    for (const auto& entry : node.log_entries()) {
-      std::visit([this](const auto& chosen) { record(advanced_at_, chosen); }, entry);
-    }
-    node.clear_log_entries();
+    node.take_log_entries([this](NodeId part, const auto& entry) {
+      std::visit([this, part](const auto& chosen) { record_of(part, advanced_at_, chosen); }, entry);
+    });
   }
 
-  void record_measurements(const ArrayClock& clock, const Traffic& traffic, TrueTime woke);
+  // Records the clock probes that fell due while the node slept. Its clock has not been adjusted
+  // since, so the readings at those instants can still be computed.
+  void record_measurements(Node auto& node, TrueTime woke) {
+    for (skip_old_probes(woke); next_probe_ <= woke; next_probe_ += clock_probe_period) {
+      const LocalTime then = oscillator_.read(next_probe_);
+      const ArrayTime time = node.clock().estimate(then);
+      const ClockState state = node.clock().state(then);
+      node.for_each_unit([&](NodeId part, Duration lead) {
+        record_of(part, next_probe_, ClockProbe{time + lead, state});
+      });
+      if (next_probe_.time_since_epoch() % totals_period == 0ns) {
+        record_totals(node.traffic(), next_probe_);
+      }
+    }
+  }
+
+  void skip_old_probes(TrueTime woke);
   void follow_lab_clock();
   void stop_if_command(const Datagram& datagram);
+
+  static constexpr Duration totals_period = 1s;
+  static_assert(totals_period % clock_probe_period == 0ns);
 
   Instance self_;
   Incarnation incarnation_;

@@ -157,10 +157,10 @@ void add_plant_specs(std::uint16_t plant, const LaunchPlan& launch,
       spec.title += fmt::format(" stage {}", stage);
       spec.data_folder += fmt::format("-stage-{}", stage);
     }
-    for (const TurbineId turbine : turbines) {
-      if (launch.schedule.config.in_service(turbine)) {
-        spec.nodes.push_back({NodeId::turbine(turbine)});
-      }
+    for (const Group& group : launch.schedule.groups()) {
+      if (!std::ranges::binary_search(turbines, group.first)) continue;
+      spec.nodes.push_back({NodeId::turbine(group.first)});
+      std::ranges::copy(group.units(), std::back_inserter(spec.units));
     }
     specs.push_back(std::move(spec));
   }
@@ -240,12 +240,18 @@ std::vector<ProcessSpec> planned_processes(const LaunchPlan& launch) {
   return specs;
 }
 
-ProcessSpec controller_spec(Instance replica, const LaunchPlan& launch) {
-  const auto [node, host] = replica;
-  return {.nodes = {replica},
-          .title = fmt::format("turbine {} seat {} host {}", node.unit, node.index, host),
+ProcessSpec controller_spec(Instance controller, const LaunchPlan& launch) {
+  const auto [node, host] = controller;
+  const Group& group = launch.schedule.units[node.unit].group;
+  const std::string turbines =
+      group.size == 1 ? fmt::format("turbine {}", group.first)
+                      : fmt::format("turbines {}-{}", group.first, group.first + group.size - 1);
+  const auto units = group.units();
+  return {.nodes = {controller},
+          .title = fmt::format("{} seat {} host {}", turbines, node.index, host),
           .program = launch.programs / "tidal-controller",
-          .data_folder = launch.data / folder_name(replica, launch.schedule)};
+          .data_folder = launch.data / folder_name(controller, launch.schedule),
+          .units = {units.begin(), units.end()}};
 }
 
 ProcessSpec lanes_spec(const std::vector<Instance>& replicas_of_host, const LaunchPlan& launch) {
@@ -315,8 +321,10 @@ void publish_args(os::SharedArgs& shared_args, const ProcessSpec& spec, const La
   std::vector<NodeConfig> node_configs;
   const auto node_args = [&](Instance self) {
     const NodeResources resources = resources_of(self);
+    std::vector<NodeConfig> units = unit_configs_of(self, launch.schedule, launch.keyring);
+    node_configs.insert(node_configs.end(), units.begin(), units.end());
     return os::NodeArgs{
-        node_configs.emplace_back(node_config_of(self, launch.schedule, launch.keyring)),
+        std::move(units),
         launch.crystal_of(self),
         origin,
         launch.sync,
@@ -350,7 +358,7 @@ void publish_args(os::SharedArgs& shared_args, const ProcessSpec& spec, const La
                        launch.config_folder,
                        launch.schedule.config.signals,
                        map_files};
-    for (const Instance turbine : spec.nodes) args.turbines.push_back(node_args(turbine));
+    for (const Instance station : spec.nodes) args.stations.push_back(node_args(station));
     os::pack(args, bytes);
   }
   shared_args.publish(bytes, node_configs);

@@ -67,14 +67,15 @@ constexpr Instance lanes_of_host(HostId host) { return {{host, monitor_node_inde
 constexpr bool is_lanes(Instance process) { return process == lanes_of_host(process.host); }
 
 struct ProcessSpec {
-  std::vector<Instance> nodes;  // one replica, one gateway, or a plant's turbines
+  std::vector<Instance> nodes;  // one controller, one gateway, or a plant's stations
   std::string title;            // unique
   std::filesystem::path program;
   std::filesystem::path data_folder;
   std::uint8_t disk_turn = 0;
   std::size_t first_count = 0;      // of a plant: see PlantArgs
   std::uint32_t site_id = 0;        // of a gateway or a plant
-  std::vector<Instance> carried{};  // the replicas of a communication controller
+  std::vector<Instance> carried{};  // the controllers behind a communication controller
+  std::vector<TurbineId> units{};   // in service, of all its nodes
 
   [[nodiscard]] NodeId first() const { return nodes.front().node; }
 };
@@ -87,7 +88,7 @@ void require_in_config(const Share& share, const ArrayConfig& config);
 // if the share names a part that the config lacks.
 std::vector<ProcessSpec> planned_processes(const LaunchPlan& launch);
 
-ProcessSpec controller_spec(Instance replica, const LaunchPlan& launch);
+ProcessSpec controller_spec(Instance controller, const LaunchPlan& launch);
 ProcessSpec lanes_spec(const std::vector<Instance>& replicas_of_host, const LaunchPlan& launch);
 ProcessSpec plant_spec(TurbineId turbine, const LaunchPlan& launch);  // of the one that runs it
 

@@ -13,7 +13,7 @@
 namespace tidal {
 
 struct ChildProcess {
-  explicit ChildProcess(const ProcessSpec& first) : spec(first), shared_args(first.nodes.size()) {}
+  explicit ChildProcess(const ProcessSpec& first) : spec(first), shared_args(first.units.size()) {}
 
   ProcessSpec spec;  // only for the thread that changes the set
   os::SharedArgs shared_args;

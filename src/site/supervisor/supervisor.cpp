@@ -76,11 +76,8 @@ std::map<std::filesystem::path, os::Descriptor> open_programs(const LaunchPlan& 
 
 PinnedMaps maps_of(const ProcessSpec& spec, const LaunchPlan& launch) {
   if (spec.program.filename() != "tidal-turbine") return {};
-  std::vector<TurbineId> turbines;
-  turbines.reserve(spec.nodes.size());
-  for (const Instance each : spec.nodes) turbines.push_back(each.node.unit);
   const ArrayConfig& config = launch.schedule.config;
-  PinnedMaps maps = pin_maps(launch.config_folder, turbines, config.ratings, config.signals);
+  PinnedMaps maps = pin_maps(launch.config_folder, spec.units, config.ratings, config.signals);
   if (maps.warning) os::warn(*maps.warning);
   return maps;
 }

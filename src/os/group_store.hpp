@@ -1,0 +1,55 @@
+// The disk of a group's controller: one file, with a store for each of the group's units.
+//
+// Each unit has two slots of its own, so a torn write or a bad block costs no other unit anything.
+// One sync covers all that were written before it. A retired unit keeps its place.
+//
+// Every slot says how large the group is, and its value names its unit. A file that was written for
+// another group is never read as empty and never written to, since it may hold the only copy of a
+// setpoint.
+#pragma once
+
+#include <deque>
+
+#include "core/base/group.hpp"
+#include "core/wire/ground_state.hpp"
+#include "os/store.hpp"
+
+namespace tidal::os {
+
+class GroupStore {
+ public:
+  // Loads each unit's newest intact state. `site` is the config's site_id.
+  GroupStore(File& file, const Group& group, std::uint32_t site = 0, Formats formats = {});
+
+  static std::size_t file_bytes(const Group& group);
+
+  // Throws as Store::require_loaded does, and for a file of another group. All writes then fail.
+  void require_loaded(const std::filesystem::path& folder) const;
+
+  // Nothing if the unit has no intact state, or has one that is `foreign`.
+  [[nodiscard]] std::optional<DiskState> found(TurbineId unit) const;
+
+  // The owner of a state that counts as empty: another site's or, in a group of one, another
+  // turbine's. The caller should keep a copy of the file before it writes.
+  [[nodiscard]] std::optional<StoreOwner> foreign() const { return foreign_; }
+
+  // A batch is saved once each of its writes and then one sync have all worked. It has at most one
+  // state of each unit.
+  bool write(TurbineId unit, const DiskState& state);
+  bool sync();
+
+ private:
+  using UnitStore = StoreOf<DiskState>;
+
+  void check_owner(const UnitStore& store, TurbineId unit);
+
+  File& file_;
+  Group group_;
+  std::uint32_t site_;
+  std::deque<UnitStore> stores_;  // the group's, and then any beyond them that could not be loaded
+  std::optional<StoreOwner> foreign_;
+  std::optional<int> other_first_;  // of a group of the same size, whose file this is
+  bool is_loaded_ = true;
+};
+
+}  // namespace tidal::os
