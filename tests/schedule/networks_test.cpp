@@ -60,7 +60,7 @@ TEST(ASecondAddress, BelongsToOneMachine) {
 TEST(AStation, HasOnePhaseAndGainsNoTurbineInALaterStage) {
   const Schedule schedule = plan(with_stage(wired_config(), {.new_turbines = 5}));
   std::vector<TurbineId> sizes;
-  std::ranges::transform(schedule.stations, std::back_inserter(sizes), &Station::turbines);
+  std::ranges::transform(schedule.stations, std::back_inserter(sizes), &StationPlan::turbines);
   EXPECT_THAT(sizes, testing::ElementsAre(50, 50, 20, 5));
   EXPECT_EQ(schedule.units[50].phase, schedule.units[99].phase);
   EXPECT_NE(schedule.units[49].phase, schedule.units[50].phase);

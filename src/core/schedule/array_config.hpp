@@ -44,7 +44,7 @@ constexpr std::string_view name_of(HostRole role) {
 }
 
 struct HostConfig {
-  PortRange ports;   // one for each replica that it runs
+  PortRange ports;   // one for each lane
   std::string zone;  // empty if zones are not used
 
   // No host is a spare unless the site says so. Gain: a dead host's units get their third replica
@@ -55,7 +55,7 @@ struct HostConfig {
 };
 
 struct PlantConfig {
-  PortRange ports;  // one for each turbine; plants divide the turbines equally
+  PortRange ports;  // one for each group; plants divide the turbines equally
 };
 
 struct ModbusConfig {
@@ -115,7 +115,10 @@ struct ArrayConfig {
   bool stage_in_progress = false;  // replicas may still be on their previous hosts
   SignalCatalog signals{};
 
-  // The size of a group (core/base/group.hpp). A larger station has several groups.
+  // The size of a group (core/base/group.hpp). A larger station has several groups. Gain: its
+  // units share their processes, clocks and datagrams. Off, because a site cannot change it once it
+  // has stores, and a group needs a station at least as large. Raise it for a new site whose
+  // stations serve several turbines. See journal/placing-groups.md.
   TurbineId turbines_per_controller = 1;
   // Each machine's rate in each direction on each network, if the site has stated it.
   std::optional<double> link_mbit_s{};

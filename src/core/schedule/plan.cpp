@@ -96,8 +96,9 @@ void add_units(std::vector<UnitPlan>& units, const ArrayConfig& config) {
 }
 
 // A station never spans two plants or two stages, so no later stage changes it.
-std::vector<Station> stations_of(const ArrayConfig& config, const std::vector<UnitPlan>& units) {
-  std::vector<Station> stations;
+std::vector<StationPlan> stations_of(const ArrayConfig& config,
+                                     const std::vector<UnitPlan>& units) {
+  std::vector<StationPlan> stations;
   for (TurbineId turbine = 0; turbine < config.turbines; ++turbine) {
     const bool begins_stage =
         std::ranges::binary_search(config.earlier_stages, turbine, {}, &EarlierStage::turbines);
@@ -112,7 +113,7 @@ std::vector<Station> stations_of(const ArrayConfig& config, const std::vector<Un
 
 // The placement ignores stations, so that a site can adopt them without moving a replica.
 void assign_phases(std::vector<UnitPlan>& units, const ArrayConfig& config) {
-  for (std::size_t index = 0; const Station& station : stations_of(config, units)) {
+  for (std::size_t index = 0; const StationPlan& station : stations_of(config, units)) {
     const auto phase = static_cast<int>(phase_of(index++));
     for (UnitPlan& unit : std::span{units}.subspan(station.first, station.turbines)) {
       unit.phase = config.timing.cycle * phase / int{phases};

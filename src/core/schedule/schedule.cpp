@@ -50,7 +50,7 @@ Bounded<Instance, limits::hosts_per_replica> Schedule::instances_of(NodeId node)
 }
 
 std::uint16_t Schedule::station_of(TurbineId turbine) const {
-  const auto next = std::ranges::upper_bound(stations, turbine, {}, &Station::first);
+  const auto next = std::ranges::upper_bound(stations, turbine, {}, &StationPlan::first);
   return static_cast<std::uint16_t>(next - stations.begin() - 1);
 }
 

@@ -15,8 +15,8 @@
 
 namespace tidal {
 
-// A lane is a UDP port of a host, the replicas behind it, and the thread that serves them. This
-// many keep a core busy for a fifth of the time.
+// A lane is a UDP port of a host, the controllers behind it, and the thread that serves them. Their
+// groups have at most this many units together, retired ones included.
 inline constexpr std::size_t replicas_per_lane = 50;
 // A lane wakes this many together. They take about a slot, and their frames fill a few datagrams.
 inline constexpr std::size_t replicas_per_batch = 25;
@@ -45,13 +45,14 @@ struct UnitPlan {
   Address turbine_address;
   Duration phase{};      // see Timetable
   bool retired = false;  // if so, none of its nodes runs, and the rest says where they last ran
-  // All the units of a group have the same `replicas`, plant, address and phase.
+  // All the units of a group have the same plan, apart from `retired`.
   Group group{};
+  std::uint16_t spare_lane = 0;  // which of a spare's lanes runs the group's controllers
 };
 
 // An I/O station: consecutive turbines of one plant. They share a phase, so that their frames can
 // share datagrams.
-struct Station {
+struct StationPlan {
   std::uint16_t plant = 0;
   TurbineId first = 0;
   TurbineId turbines = 0;  // including retired ones
@@ -64,10 +65,10 @@ struct Schedule {
   // The address of each spare's monitor. The spare's lanes follow it, in the order of the turbines.
   std::vector<Location> spares;
   Hash fingerprint{};  // of the entire plan
-  // Of the timing, the ratings, the signals and the stations' size, which cannot change while the
-  // array runs. Every frame carries it.
+  // Of the timing, the ratings, the signals and the sizes of stations and groups, which cannot
+  // change while the array runs. Every frame carries it.
   Hash timing_fingerprint{};
-  std::vector<Station> stations{};                      // in the order of their turbines
+  std::vector<StationPlan> stations{};                  // in the order of their turbines
   std::map<std::uint32_t, std::uint32_t> second_ips{};  // by the machine's IP on network 0
 
   [[nodiscard]] Timetable timetable(TurbineId turbine) const {

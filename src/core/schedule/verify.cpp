@@ -212,7 +212,7 @@ void verify_second_addresses(const ArrayConfig& config) {
 
 void verify_stations(const Schedule& schedule) {
   std::size_t next = 0;
-  for (const Station& station : schedule.stations) {
+  for (const StationPlan& station : schedule.stations) {
     require(station.first == next && next + station.turbines <= schedule.units.size() &&
                 station.turbines <= schedule.config.turbines_per_station,
             "the station of turbine {} has the wrong turbines", station.first);
