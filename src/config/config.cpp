@@ -331,6 +331,15 @@ SiteConfig parse_config(std::string_view text, const std::filesystem::path& file
                                              most_spare_after_s, in_s(array.spare_after)));
   array.turbines_per_station =
       static_cast<TurbineId>(root.integer("turbines_per_station", 1, limits::turbines, 1));
+  array.turbines_per_controller = static_cast<TurbineId>(
+      root.integer("turbines_per_controller", 1, limits::units_per_group, 1));
+  if (array.turbines_per_controller > array.turbines_per_station) {
+    root.refuse("turbines_per_controller",
+                fmt::format("is more than turbines_per_station, which is {}, but a controller's "
+                            "turbines must share one station: lower it, or raise that",
+                            array.turbines_per_station));
+  }
+  if (root.has("link_mbit_s")) array.link_mbit_s = root.number("link_mbit_s", 0.1, 1e6);
   array.timing = read_timing(root.table("timing"));
   array.ratings = read_ratings(root.table("ratings"));
   array.signals = read_catalog(root);
@@ -352,6 +361,7 @@ std::string to_toml(const SiteConfig& config) {
            last_stage_toml(config.array);
   }
   toml::table root{{"turbines", config.array.turbines},
+                   {"turbines_per_controller", config.array.turbines_per_controller},
                    {"spare_after_s", in_s(config.array.spare_after)},
                    {"timing", as_table(config.array.timing)},
                    {"ratings", as_table(config.array.ratings)},
@@ -359,6 +369,7 @@ std::string to_toml(const SiteConfig& config) {
   if (config.array.turbines_per_station > 1) {
     root.insert("turbines_per_station", config.array.turbines_per_station);
   }
+  if (config.array.link_mbit_s) root.insert("link_mbit_s", *config.array.link_mbit_s);
   if (config.names != SiteNames{}) root.insert("names", as_table(config.names));
   insert_machines(root, "host", config.array.hosts);
   insert_machines(root, "plant", config.array.plants);

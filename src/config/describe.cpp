@@ -27,7 +27,7 @@ std::string summary_text(const Schedule& schedule, const PlacementStats& stats) 
   return fmt::format(
       "Schedule {}, verified\n"
       "  turbines {}, hosts {}, spares {}, plants {}, gateways {}\n"
-      "  networks {}, I/O stations {}\n"
+      "  networks {}, I/O stations {}, groups {} of up to {}\n"
       "  cycle {} ms, slot {} ms, network delay {} us, turbine delay {} us\n"
       "  clock bound {} us, of which these delays and a drift of {} ppm need {}\n"
       "  deputies' horizon {} cycles, ride-through {} ms\n"
@@ -35,12 +35,12 @@ std::string summary_text(const Schedule& schedule, const PlacementStats& stats) 
       "  losing two hosts stops at most {}; {} of the {} pairs stop any\n",
       fingerprint_text(schedule), config.turbines_in_service().size(),
       config.hosts_that_are(HostRole::active).size(), schedule.spares.size(), config.plants.size(),
-      config.gateways.size(), config.networks(), schedule.stations.size(), in_ms(timing.cycle),
-      in_ms(timing.slot), in_us(timing.network_delay), in_us(timing.turbine_delay),
-      in_us(timing.clock_bound), timing.drift_ppm, std::ceil(in_us(least_clock_bound(timing))),
-      timing.horizon_cycles, in_ms(timing.ride_through),
-      config.hosts[0].zone.empty() ? "host" : "zone", stats.worst_pair, stats.sharing_pairs,
-      stats.host_pairs);
+      config.gateways.size(), config.networks(), schedule.stations.size(), schedule.groups().size(),
+      config.turbines_per_controller, in_ms(timing.cycle), in_ms(timing.slot),
+      in_us(timing.network_delay), in_us(timing.turbine_delay), in_us(timing.clock_bound),
+      timing.drift_ppm, std::ceil(in_us(least_clock_bound(timing))), timing.horizon_cycles,
+      in_ms(timing.ride_through), config.hosts[0].zone.empty() ? "host" : "zone", stats.worst_pair,
+      stats.sharing_pairs, stats.host_pairs);
 }
 
 std::string slots_text(const Timing& timing) {
@@ -55,14 +55,15 @@ std::string slots_text(const Timing& timing) {
 }
 
 std::string hosts_text(const std::vector<HostConfig>& hosts, const PlacementStats& stats) {
-  constexpr std::string_view row = "{:>4}  {:<15} {:<8} {:<7} {:>8} {:>7} {:>17}\n";
-  std::string text = fmt::format(row, "host", "address", "zone", "role", "replicas", "leaders",
-                                 "most in one phase");
+  constexpr std::string_view row = "{:>4}  {:<15} {:<8} {:<7} {:>11} {:>8} {:>7} {:>17}\n";
+  std::string text = fmt::format(row, "host", "address", "zone", "role", "controllers", "replicas",
+                                 "leaders", "most in one phase");
   for (std::size_t index = 0; index < hosts.size(); ++index) {
     const HostConfig& host = hosts[index];
     const HostStats& load = stats.hosts[index];
     text += fmt::format(row, index, host.ports.address, host.zone.empty() ? "-" : host.zone,
-                        name_of(host.role), load.replicas, load.leaders, load.most_in_one_phase);
+                        name_of(host.role), load.controllers, load.replicas, load.leaders,
+                        load.most_in_one_phase);
   }
   return text;
 }
@@ -89,6 +90,7 @@ OrderedJson hosts_json(const std::vector<HostConfig>& hosts, const PlacementStat
                     {"second_address", hosts[index].ports.second_address},
                     {"zone", hosts[index].zone},
                     {"role", name_of(hosts[index].role)},
+                    {"controllers", stats.hosts[index].controllers},
                     {"replicas", stats.hosts[index].replicas},
                     {"leaders", stats.hosts[index].leaders},
                     {"most_in_one_phase", stats.hosts[index].most_in_one_phase}});
@@ -191,6 +193,7 @@ std::string describe_in_json(const Schedule& schedule) {
                    {"ride_through_ms", in_ms(timing.ride_through)},
                    {"networks", schedule.config.networks()},
                    {"turbines_per_station", schedule.config.turbines_per_station},
+                   {"turbines_per_controller", schedule.config.turbines_per_controller},
                    {"worst_pair", stats.worst_pair},
                    {"sharing_pairs", stats.sharing_pairs},
                    {"slots", slots_json(timing)},
@@ -200,6 +203,7 @@ std::string describe_in_json(const Schedule& schedule) {
   for (const TurbineId turbine : schedule.config.turbines_in_service()) {
     json["units"].push_back(unit_json(schedule.units[turbine], turbine));
     json["units"].back()["station"] = schedule.station_of(turbine);
+    json["units"].back()["group"] = schedule.units[turbine].group.first;
   }
   return json.dump() + '\n';
 }

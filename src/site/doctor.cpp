@@ -168,7 +168,8 @@ std::set<std::uint16_t> own_plants_among(const std::vector<ProbeResult>& results
   for (const NodeId node : share.nodes(schedule)) {
     if (!node.is_replica() || heard.contains(node.unit)) continue;
     std::erase_if(silent, [&](const ArrayPart& plant) {
-      return std::ranges::count(plant.nodes, NodeId::turbine(node.unit), &Instance::node) > 0;
+      return std::ranges::count(plant.nodes, schedule.node_of(NodeId::turbine(node.unit)),
+                                &Instance::node) > 0;
     });
   }
   std::set<std::uint16_t> plants;

@@ -283,6 +283,7 @@ std::string commented_config(const NewSite& new_site) {
   for (std::string paragraph : paragraphs_of(example)) {
     set(paragraph, "turbines", std::to_string(new_site.turbines));
     set(paragraph, "turbines_per_station", std::to_string(new_site.turbines_per_station));
+    set(paragraph, "turbines_per_controller", std::to_string(new_site.turbines_per_controller));
     set(paragraph, "data", in_quotes(new_site.data));
     set(paragraph, "site_id", std::to_string(new_site.id));
     const std::size_t start = paragraph.find("\n[[");
@@ -335,6 +336,7 @@ WrittenSite init_site(const fs::path& site, const std::optional<NewSite>& new_si
   }
   WrittenSite written{machine_addresses(schedule.config)};
   const std::optional<ArrayConfig> deployed = deployed_config(site, written.machines);
+  if (deployed) require_same_groups(*deployed, schedule.config);
   if (deployed && !keeps_placement(*deployed, schedule.config)) {
     throw InputError(fmt::format(
         "{} has other turbines, hosts, zones, plants or stages than its machines were given, so "

@@ -31,6 +31,7 @@ struct NewSite {
   std::vector<std::string> spares;  // like hosts, and numbered after them
   std::uint32_t id = random_site_id();
   TurbineId turbines_per_station = 1;
+  TurbineId turbines_per_controller = 1;
   bool is_real = false;  // every plant
 };
 

@@ -88,10 +88,15 @@ std::vector<NodeId> Share::nodes(const Schedule& schedule) const {
 std::vector<Instance> Share::instances(const Schedule& schedule) const {
   const std::set<HostId> here{hosts.begin(), hosts.end()};
   std::vector<Instance> instances;
-  for (const NodeId node : Share{{}, plants, gateways}.nodes(schedule)) instances.push_back({node});
-  for (const TurbineId turbine : schedule.config.turbines_in_service()) {
+  const std::vector<Group> groups = schedule.groups();
+  for (const Group& group : groups) {
+    if (std::ranges::count(plants, schedule.units[group.first].plant) == 0) continue;
+    instances.push_back({NodeId::turbine(group.first)});
+  }
+  for (const std::uint16_t gateway : gateways) instances.push_back({NodeId::gateway(gateway)});
+  for (const Group& group : groups) {
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-      for (const Instance instance : schedule.instances_of({turbine, index})) {
+      for (const Instance instance : schedule.instances_of({group.first, index})) {
         if (here.contains(instance.host)) instances.push_back(instance);
       }
     }

@@ -20,9 +20,9 @@ struct Share {
   static Share at(const ArrayConfig& config, std::string_view address);
 
   [[nodiscard]] bool needs_real_time() const { return !hosts.empty() || !plants.empty(); }
-  // The nodes that the plan puts here.
+  // The replicas, turbines and gateways that the plan puts here.
   [[nodiscard]] std::vector<NodeId> nodes(const Schedule& schedule) const;
-  // Every instance that may ever run here and so needs keys, including a spare's candidates.
+  // Every instance of a node that may ever run here and so needs keys, with a spare's candidates.
   [[nodiscard]] std::vector<Instance> instances(const Schedule& schedule) const;
 };
 

@@ -96,6 +96,7 @@ void add_new_site_flags(CLI::App& command, NewSite& new_site) {
   add_machines("--gateways", new_site.gateways,
                "Up to four; they serve operators on these addresses");
   add_station_option(command, new_site.turbines_per_station)->needs(turbines);
+  add_controller_option(command, new_site.turbines_per_controller)->needs(turbines);
   command.add_option("--data", new_site.data, "Where each machine saves setpoints and records")
       ->type_name("DIR")
       ->capture_default_str()

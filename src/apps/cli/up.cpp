@@ -72,12 +72,14 @@ ArrayConfig with_settings(ArrayConfig staged, const ArrayConfig& settings) {
   staged.ratings = settings.ratings;
   staged.spare_after = settings.spare_after;
   staged.turbines_per_station = settings.turbines_per_station;
+  staged.link_mbit_s = settings.link_mbit_s;
   staged.gateways = settings.gateways;
   return staged;
 }
 
 // A config may be the array's as it was before any of its stages, as it is, or with a stage more.
 SiteConfig with_stages_of(const ArrayConfig& last, SiteConfig site) {
+  require_same_groups(last, site.array);
   ArrayConfig staged = with_settings(last, site.array);
   const bool is_earlier = config_version(site.array) < config_version(staged);
   try {
@@ -103,7 +105,8 @@ SiteConfig config_to_run(const UpOptions& options) {
   const fs::path file = options.folder / up_config_name;
   if (std::error_code absent; fs::exists(file, absent)) {
     if (SiteConfig last = read_config(file); !last.array.earlier_stages.empty()) {
-      const WiringFlags wiring{last.array.networks(), last.array.turbines_per_station};
+      const WiringFlags wiring{last.array.networks(), last.array.turbines_per_station,
+                               last.array.turbines_per_controller};
       SiteConfig site =
           options.config
               ? with_stages_of(last.array, read_config(*options.config))
@@ -133,6 +136,7 @@ void require_same_placement(const fs::path& folder, const ArrayConfig& config) {
   std::error_code absent;
   if (!fs::exists(file, absent) || !fs::exists(folder / SiteFiles{}.data, absent)) return;
   const ArrayConfig last = read_config(file).array;
+  require_same_groups(last, config);
   if (keeps_placement(last, config)) return;
   throw InputError(fmt::format(
       "{} has the disks of {} turbines on {} hosts, whose setpoints and stops would be lost with "

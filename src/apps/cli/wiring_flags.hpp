@@ -13,19 +13,29 @@ inline CLI::Option* add_station_option(CLI::App& command, TurbineId& turbines_pe
       ->check(count_of_turbines());
 }
 
+inline CLI::Option* add_controller_option(CLI::App& command, TurbineId& turbines_per_controller) {
+  return command
+      .add_option("--turbines-per-controller", turbines_per_controller,
+                  "With this many of a station's turbines in each controller; by default, 1")
+      ->check(CLI::Range(1, int{limits::units_per_group}));
+}
+
 struct WiringFlags {
   int networks = 1;
   TurbineId turbines_per_station = 1;
+  TurbineId turbines_per_controller = 1;
 
   void add_to(CLI::App& command, CLI::Option* config) {
     command.add_option("--networks", networks, "On this many networks; by default, 1")
         ->check(CLI::Range(1, int{most_networks}))
         ->excludes(config);
     add_station_option(command, turbines_per_station)->excludes(config);
+    add_controller_option(command, turbines_per_controller)->excludes(config);
   }
 
   [[nodiscard]] ArrayConfig applied_to(ArrayConfig loopback) const {
     loopback.turbines_per_station = turbines_per_station;
+    loopback.turbines_per_controller = turbines_per_controller;
     return networks > 1 ? with_second_loopback_network(std::move(loopback)) : loopback;
   }
 };

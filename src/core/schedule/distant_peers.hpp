@@ -1,4 +1,5 @@
-// Chooses each replica's distant peers: the replicas of other units whose clocks it reads.
+// Chooses each replica's distant peers: the replicas of other units whose clocks it reads. A group
+// has one clock on each host, so the planner passes each group as a single unit.
 //
 // If units formed a ring, time would spread slowly from neighbour to neighbour, and the far side of
 // a large array would drift away. In a random regular graph, an expander, every replica is only a

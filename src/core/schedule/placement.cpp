@@ -183,11 +183,10 @@ std::vector<HostId> number_zones(const std::vector<HostConfig>& hosts) {
   return zones;
 }
 
-Placement place_units(const ArrayConfig& config, Random random) {
-  const std::vector<HostId> zones = number_zones(config.hosts);
-  const std::vector<std::size_t> load = even_load(config.turbines, zones);
-  SwapSearch search{round_robin(config.turbines, zones, load), zones, fewest_shared(zones, load),
-                    random};
+Placement place_groups(std::size_t groups, const std::vector<HostConfig>& hosts, Random random) {
+  const std::vector<HostId> zones = number_zones(hosts);
+  const std::vector<std::size_t> load = even_load(groups, zones);
+  SwapSearch search{round_robin(groups, zones, load), zones, fewest_shared(zones, load), random};
   search.swap_until_settled(phases);
   search.swap_until_settled(1);  // small arrays have too few units in each phase
   return search.placement();

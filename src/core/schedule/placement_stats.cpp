@@ -86,6 +86,11 @@ PlacementStats placement_stats_of(const Schedule& schedule) {
       }
     }
   }
+  for (const Group& group : schedule.groups()) {
+    for (const ReplicaPlan& replica : schedule.units[group.first].replicas) {
+      ++stats.hosts[replica.host].controllers;
+    }
+  }
   stats.sharing_pairs = shared.size();
   return stats;
 }

@@ -65,119 +65,166 @@ void require_sizes(const ArrayConfig& config) {
   require_count("plants", config.plants.size(), 1, config.turbines);
   require_count("gateways", config.gateways.size(), 0, limits::gateways);
   require_count("turbines at a station", config.turbines_per_station, 1, limits::turbines);
-}
-
-Placement first_placement(const ArrayConfig& config, const Random& random) {
-  const std::vector<HostId> numbers = config.hosts_that_are(HostRole::active);
-  ArrayConfig active{.turbines = config.turbines};
-  for (const HostId host : numbers) active.hosts.push_back(config.hosts[host]);
-  Placement placement = place_units(active, random.stream(1));
-  choose_leaders(placement, numbers.size(), random.stream(2));
-  for (UnitHosts& unit : placement) {
-    for (HostId& host : unit) host = numbers[host];
+  require_count("turbines in a controller", config.turbines_per_controller, 1,
+                limits::units_per_group);
+  if (config.turbines_per_controller > config.turbines_per_station) {
+    throw InputError{
+        fmt::format("turbines_per_controller is {}, but a station has only {}, and a controller's "
+                    "turbines must "
+                    "share one: lower it, or raise turbines_per_station",
+                    config.turbines_per_controller, config.turbines_per_station)};
   }
-  return placement;
 }
 
-// A stage's new turbines are divided equally among its new plants or, if it has none, among all.
-void add_units(std::vector<UnitPlan>& units, const ArrayConfig& config) {
-  const std::size_t old_plants =
-      config.earlier_stages.empty() ? 0 : config.earlier_stages.back().plants;
-  const std::size_t first_plant = old_plants < config.plants.size() ? old_plants : 0;
-  std::vector<PortAllocator> ports = ports_of(config.plants);
-  for (const UnitPlan& unit : units) ports[unit.plant].reserve(unit.turbine_address);
+// One plan for each group, in order. Its distant peers are numbered by their groups' places here.
+using GroupPlans = std::vector<UnitPlan>;
 
-  const std::size_t added = config.turbines - units.size();
+// Adds the stations of the config's last stage. Its new turbines are divided equally among its new
+// plants or, if it has none, among all. A station never spans two plants or two stages, so no later
+// stage changes it.
+void add_stations(std::vector<StationPlan>& stations, const ArrayConfig& config) {
+  const EarlierStage before =
+      config.earlier_stages.empty() ? EarlierStage{} : config.earlier_stages.back();
+  const std::size_t first_plant = before.plants < config.plants.size() ? before.plants : 0;
+  const std::size_t added = config.turbines - before.turbines;
   for (std::size_t nth = 0; nth < added; ++nth) {
-    const std::size_t plant = first_plant + nth * (ports.size() - first_plant) / added;
-    units.push_back(
-        {.plant = static_cast<std::uint16_t>(plant), .turbine_address = ports[plant].take()});
-  }
-}
-
-// A station never spans two plants or two stages, so no later stage changes it.
-std::vector<StationPlan> stations_of(const ArrayConfig& config,
-                                     const std::vector<UnitPlan>& units) {
-  std::vector<StationPlan> stations;
-  for (TurbineId turbine = 0; turbine < config.turbines; ++turbine) {
-    const bool begins_stage =
-        std::ranges::binary_search(config.earlier_stages, turbine, {}, &EarlierStage::turbines);
-    if (stations.empty() || begins_stage || stations.back().plant != units[turbine].plant ||
+    const auto plant = static_cast<std::uint16_t>(
+        first_plant + nth * (config.plants.size() - first_plant) / added);
+    if (nth == 0 || stations.back().plant != plant ||
         stations.back().turbines == config.turbines_per_station) {
-      stations.push_back({.plant = units[turbine].plant, .first = turbine});
+      stations.push_back({.plant = plant, .first = static_cast<TurbineId>(before.turbines + nth)});
     }
     ++stations.back().turbines;
   }
-  return stations;
 }
 
-// The placement ignores stations, so that a site can adopt them without moving a replica.
-void assign_phases(std::vector<UnitPlan>& units, const ArrayConfig& config) {
-  for (std::size_t index = 0; const StationPlan& station : stations_of(config, units)) {
-    const auto phase = static_cast<int>(phase_of(index++));
-    for (UnitPlan& unit : std::span{units}.subspan(station.first, station.turbines)) {
-      unit.phase = config.timing.cycle * phase / int{phases};
+// A spare's lanes take the groups in order, so growth moves none of them.
+std::uint16_t next_spare_lane(const GroupPlans& groups, TurbineId size) {
+  if (groups.empty()) return 0;
+  const std::uint16_t last = groups.back().spare_lane;
+  const auto first = std::ranges::lower_bound(groups, last, {}, &UnitPlan::spare_lane);
+  const std::size_t units = groups.back().group.first + groups.back().group.size + size;
+  return units - first->group.first > replicas_per_lane ? last + 1 : last;
+}
+
+// Splits each station that has no groups yet. Only its last group may be short.
+void add_groups(GroupPlans& groups, const std::vector<StationPlan>& stations,
+                const ArrayConfig& config) {
+  std::vector<PortAllocator> ports = ports_of(config.plants);
+  for (const UnitPlan& plan : groups) ports[plan.plant].reserve(plan.turbine_address);
+  for (std::size_t index = 0; index < stations.size(); ++index) {
+    const StationPlan& station = stations[index];
+    if (!groups.empty() && station.first <= groups.back().group.first) continue;
+    for (int done = 0; done < station.turbines; done += config.turbines_per_controller) {
+      const auto size = static_cast<TurbineId>(
+          std::min<int>(config.turbines_per_controller, station.turbines - done));
+      groups.push_back(
+          {.plant = station.plant,
+           .turbine_address = ports[station.plant].take(),
+           .phase = config.timing.cycle * static_cast<int>(phase_of(index)) / int{phases},
+           .group = {static_cast<TurbineId>(station.first + done), size},
+           .spare_lane = next_spare_lane(groups, size)});
     }
   }
 }
 
-// The replicas of one host during a stage, each with its unit's phase.
-struct HostReplicas {
-  std::vector<std::pair<Address, Duration>> before;  // including those that are leaving
-  std::vector<std::pair<ReplicaPlan*, Duration>> added;
+std::vector<Group> groups_in(const GroupPlans& plans, const ArrayConfig& config) {
+  std::vector<Group> groups;
+  for (const UnitPlan& plan : plans) {
+    Group& group = groups.emplace_back(plan.group);
+    for (const TurbineId unit : group.units()) {
+      if (!config.in_service(unit)) group.retired |= std::uint64_t{1} << (unit - group.first);
+    }
+  }
+  return groups;
+}
+
+// The placement ignores stations, so that a site with groups of one can adopt them without moving a
+// replica.
+Placement first_placement(const std::vector<Group>& groups, const ArrayConfig& config,
+                          const Random& random) {
+  const std::vector<HostId> numbers = config.hosts_that_are(HostRole::active);
+  std::vector<HostConfig> active;
+  for (const HostId host : numbers) active.push_back(config.hosts[host]);
+  Placement placement = place_groups(groups.size(), active, random.stream(1));
+  choose_leaders(placement, numbers.size(), random.stream(2));
+  for (UnitHosts& group : placement) {
+    for (HostId& host : group) host = numbers[host];
+  }
+  const auto [smallest, largest] = std::ranges::minmax(groups, {}, &Group::size);
+  if (smallest.size == largest.size) return placement;
+  return balance_by_size(placement, groups, config, random.stream(4));
+}
+
+struct LaneMember {
+  ReplicaPlan* controller = nullptr;
+  Duration phase{};
+  std::size_t replicas = 0;
 };
 
-// A host has as few lanes as its replicas fit in. Each lane gets whole batches of neighbouring
+// The controllers of one host during a stage.
+struct HostControllers {
+  std::vector<std::pair<Address, LaneMember>> before;  // including those that are leaving
+  std::vector<LaneMember> added;
+};
+
+// A host has as few lanes as its controllers fit in. Each lane gets whole batches of neighbouring
 // turbines, each of another phase. Hosts with the same units choose alike, and so a batch's frames
 // have few destinations: one station, and one lane on each other host.
-void assign_lanes(HostReplicas replicas, const PortRange& range) {
-  std::vector<std::multiset<Duration>> lanes(
-      lanes_for(replicas.before.size() + replicas.added.size()));
-  for (const auto& [address, phase] : replicas.before) {
-    const auto lane = static_cast<std::size_t>(address.port - range.first_port);
+void assign_lanes(HostControllers host, const PortRange& range) {
+  std::size_t replicas = 0;
+  for (const auto& [_, member] : host.before) replicas += member.replicas;
+  for (const LaneMember& member : host.added) replicas += member.replicas;
+  std::vector<std::multiset<Duration>> lanes(lanes_for(replicas));  // each replica's phase
+  const auto put = [&](std::size_t lane, const LaneMember& member) {
     lanes.resize(std::max(lanes.size(), lane + 1));
-    lanes[lane].insert(phase);
-  }
-  const Address first = PortAllocator{range}.take_range(static_cast<std::uint32_t>(lanes.size()));
-  std::ranges::stable_sort(replicas.added, {}, [](const auto& each) { return each.second; });
-  for (const auto& [replica, phase] : replicas.added) {
-    const auto lane = std::ranges::min_element(lanes, {}, [own = phase](const auto& each) {
-      const std::size_t alike = each.count(own);
-      return std::tuple{each.size() == replicas_per_lane, alike % replicas_per_batch == 0, alike,
-                        each.size()};
+    for (std::size_t nth = 0; nth < member.replicas; ++nth) lanes[lane].insert(member.phase);
+  };
+  for (const auto& [address, member] : host.before) put(address.port - range.first_port, member);
+
+  std::ranges::stable_sort(host.added, {}, [](const LaneMember& member) {
+    return std::pair{replicas_per_lane - member.replicas, member.phase};  // the largest first
+  });
+  const std::uint32_t ip = ip_of(range.address);
+  for (const LaneMember& member : host.added) {
+    const auto overflows = [&](const auto& lane) {
+      return lane.size() + member.replicas > replicas_per_lane;
+    };
+    const auto best = std::ranges::min_element(lanes, {}, [&](const auto& each) {
+      const std::size_t alike = each.count(member.phase);
+      return std::tuple{overflows(each), alike % replicas_per_batch == 0, alike, each.size()};
     });
-    lane->insert(phase);
-    replica->address = {first.ip, static_cast<std::uint16_t>(first.port + (lane - lanes.begin()))};
+    const std::size_t lane = (overflows(*best) ? lanes.end() : best) - lanes.begin();
+    put(lane, member);
+    member.controller->address = {ip, static_cast<std::uint16_t>(range.first_port + lane)};
   }
+  PortAllocator{range}.take_range(static_cast<std::uint32_t>(lanes.size()));  // they must exist
 }
 
-// A replica that stays on its host keeps its lane.
-void assign_hosts_and_ports(std::vector<UnitPlan>& units, const ArrayConfig& config,
-                            const Placement& placement) {
-  std::vector<HostReplicas> on_host(config.hosts.size());
-  for (const UnitPlan& unit : units) {
-    if (unit.retired) continue;
-    for (const ReplicaPlan& replica : unit.replicas) {
-      on_host[replica.host].before.emplace_back(replica.address, unit.phase);
-    }
-  }
-  const std::size_t old_units = units.size();
-  add_units(units, config);
-  assign_phases(units, config);
-  for (TurbineId turbine = 0; turbine < config.turbines; ++turbine) {
-    units[turbine].retired = !config.in_service(turbine);
+// A controller that stays on its host keeps its lane. The first `old_groups` have hosts already.
+void assign_hosts_and_ports(GroupPlans& plans, std::size_t old_groups,
+                            const std::vector<Group>& groups, const Placement& placement,
+                            const ArrayConfig& config) {
+  std::vector<HostControllers> on_host(config.hosts.size());
+  for (std::size_t nth = 0; nth < plans.size(); ++nth) {
+    UnitPlan& plan = plans[nth];
+    const bool was_running = nth < old_groups && !plan.retired;
+    plan.group = groups[nth];
+    plan.retired = plan.group.units().empty();
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-      ReplicaPlan& replica = units[turbine].replicas[index];
-      const HostId host = placement[turbine][index];
+      ReplicaPlan& replica = plan.replicas[index];
+      const LaneMember member{&replica, plan.phase, plan.group.size};
+      const HostId host = placement[nth][index];
+      if (was_running) on_host[replica.host].before.emplace_back(replica.address, member);
       replica.previous.reset();
-      if (turbine < old_units) {
+      if (nth < old_groups) {
         if (host == replica.host) continue;
         if (config.stage_in_progress) replica.previous = {replica.host, replica.address};
       } else {
         replica.first_host = host;
       }
       replica.host = host;
-      on_host[host].added.emplace_back(&replica, units[turbine].phase);
+      on_host[host].added.push_back(member);
     }
   }
   for (std::size_t host = 0; host < on_host.size(); ++host) {
@@ -194,20 +241,38 @@ std::deque<ArrayConfig> stages_of(const ArrayConfig& config) {
   return stages;
 }
 
-std::vector<UnitPlan> plan_units(const ArrayConfig& config) {
+std::vector<UnitPlan> units_of(const GroupPlans& plans) {
   std::vector<UnitPlan> units;
-  Placement placement;
-  DistantPeers distant_peers;
-  for (const ArrayConfig& stage : stages_of(config)) {
-    require_sizes(stage);
-    // The seed is the same on every host, since all must reach the same schedule.
-    const Random random{stage.earlier_stages.size()};
-    placement = units.empty() ? first_placement(stage, random)
-                              : rebalance(placement, stage, random.stream(1));
-    assign_hosts_and_ports(units, stage, placement);
-    distant_peers.link(units, stage, random.stream(3));
+  for (UnitPlan plan : plans) {
+    for (ReplicaPlan& replica : plan.replicas) {
+      for (NodeId& peer : replica.distant_peers) peer.unit = plans[peer.unit].group.first;
+    }
+    for (TurbineId nth = 0; nth < plan.group.size; ++nth) {
+      plan.retired = !plan.group.serves(plan.group.first + nth);
+      units.push_back(plan);
+    }
   }
   return units;
+}
+
+void plan_stations_and_units(Schedule& schedule) {
+  GroupPlans plans;
+  Placement placement;
+  DistantPeers distant_peers;
+  for (const ArrayConfig& stage : stages_of(schedule.config)) {
+    require_sizes(stage);
+    const std::size_t old_groups = plans.size();
+    add_stations(schedule.stations, stage);
+    add_groups(plans, schedule.stations, stage);
+    const std::vector<Group> groups = groups_in(plans, stage);
+    // The seed is the same on every host, since all must reach the same schedule.
+    const Random random{stage.earlier_stages.size()};
+    placement = old_groups == 0 ? first_placement(groups, stage, random)
+                                : rebalance(placement, groups, stage, random.stream(1));
+    assign_hosts_and_ports(plans, old_groups, groups, placement, stage);
+    distant_peers.link(plans, stage, random.stream(3));
+  }
+  schedule.units = units_of(plans);
 }
 
 // Disks hold this hash. The last two ratings count only if they are not the defaults, so that a
@@ -240,21 +305,32 @@ Hash timing_fingerprint_of(const ArrayConfig& config) {
   const AgreedTiming agreed{cycle, slot, bound, delay, drift_ppm, horizon, ride_through};
   Hash hash = hash_of(std::array{hash_of(agreed), fingerprint_of(config.ratings)});
   if (!config.signals.empty()) hash = hash_of(std::array{hash, config.signals.fingerprint()});
-  if (config.turbines_per_station == 1) return hash;  // as in the turbine files of earlier releases
-  return hash_of(std::array{hash, hash_of(config.turbines_per_station)});
+  // Sizes of one are left out, as in the turbine files of earlier releases.
+  for (const TurbineId size : {config.turbines_per_station, config.turbines_per_controller}) {
+    if (size != 1) hash = hash_of(std::array{hash, hash_of(size)});
+  }
+  return hash;
 }
 
 // Covers everything that nodes must agree on: the timing, the placement and the links. Addresses
 // are left out, so that a machine can be replaced by one with another address while the rest run.
+// So are the groups, which follow from the rest.
 Hash fingerprint_of(const Schedule& schedule) {
+  struct AgreedPlan {
+    std::array<ReplicaPlan, replicas_per_unit> replicas;
+    std::uint16_t plant;
+    Address no_address;
+    Duration phase;
+    bool retired;
+  };
   Hash hash = timing_fingerprint_of(schedule.config);
-  for (UnitPlan unit : schedule.units) {
-    unit.turbine_address = {};
-    for (ReplicaPlan& replica : unit.replicas) {
+  for (const UnitPlan& unit : schedule.units) {
+    AgreedPlan agreed{unit.replicas, unit.plant, {}, unit.phase, unit.retired};
+    for (ReplicaPlan& replica : agreed.replicas) {
       replica.address = {};
       if (replica.previous) replica.previous->address = {};
     }
-    hash = hash_of(std::array{hash, hash_of(unit)});
+    hash = hash_of(std::array{hash, hash_of(agreed)});
   }
   for (const Location& spare : schedule.spares)
     hash = hash_of(std::array{hash, hash_of(spare.host)});
@@ -265,20 +341,17 @@ Hash fingerprint_of(const Schedule& schedule) {
 }  // namespace
 
 Schedule plan(const ArrayConfig& config) {
-  Schedule schedule{.config = config, .units = plan_units(config)};
-  for (TurbineId unit = 0; unit < config.turbines; ++unit) {
-    schedule.units[unit].group = {unit, 1, config.in_service(unit) ? 0U : 1U};
-  }
+  Schedule schedule{.config = config};
+  plan_stations_and_units(schedule);
   for (PortAllocator& ports : ports_of(config.gateways)) schedule.gateways.push_back(ports.take());
   for (const HostId host : config.hosts_that_are(HostRole::spare)) {
     PortAllocator ports{config.hosts[host].ports};
-    schedule.spares.push_back({host, ports.take_range(1 + lanes_for(config.turbines))});
+    schedule.spares.push_back({host, ports.take_range(2U + schedule.units.back().spare_lane)});
   }
   for (const PortRange& ports : config.all_ports()) {
     if (ports.second_address.empty()) continue;
     schedule.second_ips.emplace(ip_of(ports.address), ip_of(ports.second_address));
   }
-  schedule.stations = stations_of(config, schedule.units);
   schedule.fingerprint = fingerprint_of(schedule);
   schedule.timing_fingerprint = timing_fingerprint_of(config);
 

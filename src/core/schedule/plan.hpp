@@ -3,9 +3,10 @@
 //
 // The planner is deterministic, so each host plans for itself and no schedule is distributed:
 //
-//   1. choose three hosts for each unit, and which of them leads (placement.hpp)
-//   2. give each I/O station a phase, and each node a port
-//   3. choose whose clocks each replica reads (distant_peers.hpp)
+//   1. divide the turbines into I/O stations, each with a phase, and the stations into groups
+//   2. choose three hosts for each group, and which of them leads (placement.hpp)
+//   3. give each node a port
+//   4. choose whose clocks each controller reads (distant_peers.hpp)
 #pragma once
 
 #include <cstddef>
@@ -34,6 +35,7 @@ struct HostStats {
   int replicas = 0;
   int leaders = 0;
   int most_in_one_phase = 0;  // replicas that wake together
+  int controllers = 0;
 };
 
 struct PlacementStats {

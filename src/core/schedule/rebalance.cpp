@@ -31,10 +31,14 @@ struct PlacementCost {
 // Keeps the cost up to date as replicas are added and removed.
 class CostMeter {
  public:
-  CostMeter(std::size_t hosts, int worst_pair)
-      : worst_pair_(worst_pair), hosts_(hosts), shared_(hosts * hosts) {}
+  CostMeter(std::size_t hosts, int worst_pair, int largest_group)
+      : worst_pair_(worst_pair),
+        largest_group_(largest_group),
+        hosts_(hosts),
+        shared_(hosts * hosts) {}
 
-  // Adds the replica (`change` is +1) or removes it (-1). `others` is its unit without it.
+  // Adds a controller (`change` is its group's size) or removes it (minus that). `others` is its
+  // group without it.
   void count(NodeId replica, HostId host, HostId previous, const UnitHosts& others, int change) {
     HostCounts& counts = hosts_[host];
     add_terms(counts, phase_of(replica.unit), -1);
@@ -66,7 +70,7 @@ class CostMeter {
   void add_terms(const HostCounts& host, std::size_t phase, std::int64_t sign) {
     const int off_a_third = std::abs(replicas_per_unit * host.leaders - host.replicas);
     cost_.load += sign * squared(host.replicas);
-    cost_.leaders += sign * std::max(0, off_a_third - (replicas_per_unit - 1));
+    cost_.leaders += sign * std::max(0, off_a_third - (replicas_per_unit * largest_group_ - 1));
     cost_.spread += sign * squared(host.in_phase[phase]);
   }
 
@@ -76,27 +80,43 @@ class CostMeter {
   }
 
   int worst_pair_;
+  int largest_group_;
   std::vector<HostCounts> hosts_;
   std::vector<int> shared_;
   PlacementCost cost_;
 };
 
+int largest_in_service(const std::vector<Group>& groups) {
+  int largest = 1;
+  for (const Group& group : groups) {
+    if (!group.units().empty()) largest = std::max<int>(largest, group.size);
+  }
+  return largest;
+}
+
+// Here a NodeId's `unit` is a group's place in `groups`.
 class Rebalancer {
  public:
-  Rebalancer(Placement before, const ArrayConfig& config, Random random)
-      : zones_(number_zones(config.hosts)),
+  // The search begins at `start`, and counts the moves from `before`.
+  Rebalancer(Placement start, Placement before, const std::vector<Group>& groups,
+             const ArrayConfig& config, Random random)
+      : groups_(groups),
+        largest_group_(largest_in_service(groups)),
+        zones_(number_zones(config.hosts)),
         active_(config.hosts_that_are(HostRole::active)),
         before_(std::move(before)),
         replicas_on_(config.hosts.size()),
-        meter_(config.hosts.size(), config.worst_pair),
+        meter_(config.hosts.size(), config.worst_pair, largest_group_),
         random_(random) {
-    before_.resize(config.turbines, no_hosts);
-    placement_ = before_;
-    for (const TurbineId turbine : config.turbines_in_service()) {
-      placement_[turbine] = no_hosts;
+    before_.resize(groups.size(), no_hosts);
+    start.resize(groups.size(), no_hosts);
+    placement_ = start;
+    for (std::size_t nth = 0; nth < groups.size(); ++nth) {
+      if (groups[nth].units().empty()) continue;
+      placement_[nth] = no_hosts;
       for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-        replicas_.push_back({turbine, index});
-        const HostId host = before_[turbine][index];
+        replicas_.push_back({static_cast<TurbineId>(nth), index});
+        const HostId host = start[nth][index];
         if (std::ranges::binary_search(active_, host)) put(replicas_.back(), host);
       }
     }
@@ -123,7 +143,8 @@ class Rebalancer {
   [[nodiscard]] bool is_balanced(const std::vector<HostConfig>& hosts) const {
     return std::ranges::all_of(active_, [&](HostId host) {
       return std::ranges::none_of(active_, [&](HostId other) {
-        return meter_.load(other) > meter_.load(host) + 1 && hosts[other].zone == hosts[host].zone;
+        return meter_.load(other) > meter_.load(host) + largest_group_ &&
+               hosts[other].zone == hosts[host].zone;
       });
     });
   }
@@ -165,12 +186,18 @@ class Rebalancer {
     return true;
   }
 
-  // A cheap test that rejects most tries without computing their cost. An exchange changes no load.
+  // A cheap test that rejects most tries without computing their cost. It also rejects moves that
+  // would only improve a load that is even enough.
   [[nodiscard]] bool is_clearly_worse(std::initializer_list<TrialMove> moves) const {
-    if (moves.size() == 1) {
-      const int difference = meter_.load(moves.begin()->from) - meter_.load(moves.begin()->to);
-      if (difference != 1) return difference < 1;
+    const TrialMove& first = *moves.begin();
+    const int difference = meter_.load(first.from) - meter_.load(first.to);
+    int shifted = 0;
+    for (const TrialMove& move : moves) {
+      shifted += (move.from == first.from ? 1 : -1) * size_of(move.replica);
     }
+    const int gain = shifted * (difference - shifted);  // half the fall in the squares of the loads
+    if (gain < 0) return true;
+    if (gain > 0 && std::abs(difference) > largest_group_) return false;
     int more_moves = 0;
     for (const auto& [replica, from, to] : moves) {
       if (previous_of(replica) == from) ++more_moves;
@@ -193,7 +220,7 @@ class Rebalancer {
     throw InputError{
         fmt::format("no host is left for a replica of turbine {} outside the fault domains of the "
                     "other two: keep three or more hosts, and either no zones or three or more",
-                    replica.unit)};
+                    groups_[replica.unit].first)};
   }
 
   // Whether `host` is in a different zone from the unit's other replicas, before and after they
@@ -211,8 +238,8 @@ class Rebalancer {
   void put(NodeId replica, HostId host) {
     UnitHosts& unit = placement_[replica.unit];
     const HostId left = std::exchange(unit[replica.index], no_host);
-    if (left != no_host) meter_.count(replica, left, previous_of(replica), unit, -1);
-    meter_.count(replica, host, previous_of(replica), unit, +1);
+    if (left != no_host) meter_.count(replica, left, previous_of(replica), unit, -size_of(replica));
+    meter_.count(replica, host, previous_of(replica), unit, size_of(replica));
     unit[replica.index] = host;
   }
 
@@ -221,6 +248,7 @@ class Rebalancer {
     if (!with_spread_) cost.spread = 0;
     return cost;
   }
+  [[nodiscard]] int size_of(NodeId replica) const { return groups_[replica.unit].size; }
   [[nodiscard]] HostId host_of(NodeId replica) const {
     return placement_[replica.unit][replica.index];
   }
@@ -228,27 +256,41 @@ class Rebalancer {
     return before_[replica.unit][replica.index];
   }
 
+  const std::vector<Group>& groups_;
+  int largest_group_;
   std::vector<HostId> zones_;
   std::vector<HostId> active_;  // sorted
   Placement before_;
   Placement placement_;
-  std::vector<NodeId> replicas_;  // of the units in service
+  std::vector<NodeId> replicas_;  // of the groups in service
   std::vector<std::vector<NodeId>> replicas_on_;
   CostMeter meter_;
   Random random_;
   bool with_spread_ = false;
 };
 
-}  // namespace
-
 // A search may end in a local minimum, which `verify` would refuse.
-Placement rebalance(const Placement& before, const ArrayConfig& config, Random random) {
+Placement search_from(const Placement& start, const Placement& before,
+                      const std::vector<Group>& groups, const ArrayConfig& config, Random random) {
   constexpr std::uint64_t most_retries = 32;
   for (std::uint64_t retries = 0;; ++retries) {
-    Rebalancer search{before, config, retries == 0 ? random : random.stream(retries)};
+    Rebalancer search{start, before, groups, config,
+                      retries == 0 ? random : random.stream(retries)};
     for (const bool with_spread : {false, true}) search.improve(with_spread);
     if (search.is_balanced(config.hosts) || retries == most_retries) return search.placement();
   }
+}
+
+}  // namespace
+
+Placement rebalance(const Placement& before, const std::vector<Group>& groups,
+                    const ArrayConfig& config, Random random) {
+  return search_from(before, before, groups, config, random);
+}
+
+Placement balance_by_size(const Placement& first, const std::vector<Group>& groups,
+                          const ArrayConfig& config, Random random) {
+  return search_from(first, {}, groups, config, random);
 }
 
 }  // namespace tidal

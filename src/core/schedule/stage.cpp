@@ -28,7 +28,9 @@ auto placed_from(const ArrayConfig& config) {
                     number_zones(config.hosts),
                     config.hosts_that_are(HostRole::active),
                     config.hosts_that_are(HostRole::spare),
-                    config.plants.size()};
+                    config.plants.size(),
+                    config.turbines_per_controller,
+                    config.turbines_per_controller > 1 ? config.turbines_per_station : 0};
 }
 
 }  // namespace
@@ -111,10 +113,25 @@ bool keeps_placement(const ArrayConfig& now, const ArrayConfig& next) {
   return placed_from(after_stages(next, now.earlier_stages.size())) == placed_from(now);
 }
 
+void require_same_groups(const ArrayConfig& now, const ArrayConfig& next) {
+  const auto require_same = [&](std::string_view key, TurbineId ArrayConfig::*size) {
+    if (next.*size == now.*size) return;
+    throw InputError{
+        fmt::format("{0} was {1} and is now {2}, which would part turbines from their saved "
+                    "setpoints and stops: "
+                    "set it back to {1}, or begin a new site in another folder",
+                    key, now.*size, next.*size)};
+  };
+  require_same("turbines_per_controller", &ArrayConfig::turbines_per_controller);
+  if (now.turbines_per_controller == 1) return;
+  require_same("turbines_per_station", &ArrayConfig::turbines_per_station);
+}
+
 void require_successor(const ArrayConfig& now, const ArrayConfig& next) {
   if (config_version(next) < config_version(now)) {
     throw InputError{"the config is older than the one in force, and no stage can be taken back"};
   }
+  require_same_groups(now, next);
   if (!keeps_placement(now, next) || next.timing != now.timing ||
       hash_of(next.ratings) != hash_of(now.ratings) || next.signals != now.signals ||
       next.turbines_per_station != now.turbines_per_station ||

@@ -39,12 +39,16 @@ ArrayConfig after_stages(ArrayConfig config, std::size_t stages);
 // Orders the configs of an array. It rises by one when a stage begins, and again when it finishes.
 std::size_t config_version(const ArrayConfig& config);
 
+// Throws InputError if `next` has other sizes of groups, which not even a stop can change.
+void require_same_groups(const ArrayConfig& now, const ArrayConfig& next);
+
 // Throws InputError unless nodes that run with `now` can switch to `next` without a restart. `next`
 // may add or finish stages, and change addresses.
 void require_successor(const ArrayConfig& now, const ArrayConfig& next);
 
 // Whether `next` leaves every replica and turbine of `now` with its disk, or moves it by a stage.
-// Any other change of the turbines, hosts, zones or plants places them anew, on empty disks.
+// Any other change of the turbines, groups, hosts, zones or plants places them anew, on empty
+// disks.
 bool keeps_placement(const ArrayConfig& now, const ArrayConfig& next);
 
 }  // namespace tidal

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "core/base/errors.hpp"
+#include "core/base/hash.hpp"
 #include "core/schedule/array_config.hpp"
 #include "core/schedule/clock_steering.hpp"
 #include "core/schedule/plan.hpp"
@@ -121,26 +122,35 @@ void verify_unit(const ArrayConfig& config, const UnitPlan& unit, TurbineId turb
   }
 }
 
-// Zones of unequal size cannot carry equal loads, so hosts are compared within their zone. Leaders
-// are checked only in a first plan; see `rebalance` for why.
+// Zones of unequal size cannot carry equal loads, so hosts are compared within their zone. A group
+// is placed whole, with its retired units, so loads may differ by the largest one. Leaders are
+// checked only in a first plan of equal groups; see `rebalance` for why.
 void verify_balance(const Schedule& schedule) {
   const std::vector<HostConfig>& hosts = schedule.config.hosts;
-  const std::vector<HostStats> loads = placement_stats_of(schedule).hosts;
+  const std::vector<Group> groups = schedule.groups();
+  const auto [smallest, largest] = std::ranges::minmax(groups, {}, &Group::size);
+  std::vector<HostStats> loads(hosts.size());
+  for (const Group& group : groups) {
+    const auto& replicas = schedule.units[group.first].replicas;
+    loads[replicas[0].host].leaders += group.size;
+    for (const ReplicaPlan& replica : replicas) loads[replica.host].replicas += group.size;
+  }
   const std::vector<HostId> active = schedule.config.hosts_that_are(HostRole::active);
   for (std::size_t host = 0; host < hosts.size(); ++host) {
     require(hosts[host].zone.empty() == hosts[0].zone.empty(),
             "only one of hosts 0 and {} has a zone: give every host one, or none", host);
   }
   for (const HostId host : active) {
-    const auto [replicas, leaders, _] = loads[host];
+    const int replicas = loads[host].replicas;
+    const int leaders = loads[host].leaders;
     for (const HostId other : std::span{active.begin(), std::ranges::lower_bound(active, host)}) {
-      require(
-          std::abs(replicas - loads[other].replicas) <= 1 || hosts[host].zone != hosts[other].zone,
-          "host {} runs {} replicas and host {} runs {}", host, replicas, other,
-          loads[other].replicas);
+      require(std::abs(replicas - loads[other].replicas) <= largest.size ||
+                  hosts[host].zone != hosts[other].zone,
+              "host {} runs {} replicas and host {} runs {}", host, replicas, other,
+              loads[other].replicas);
     }
-    require(std::abs(replicas_per_unit * leaders - replicas) < replicas_per_unit ||
-                !schedule.config.earlier_stages.empty(),
+    require(std::abs(replicas_per_unit * leaders - replicas) < replicas_per_unit * largest.size ||
+                !schedule.config.earlier_stages.empty() || smallest.size != largest.size,
             "host {} leads {} of its {} units, not a third", host, leaders, replicas);
   }
 }
@@ -165,20 +175,21 @@ void verify_addresses(const Schedule& schedule) {
     used.push_back(address);
   };
   std::map<std::pair<HostId, Address>, std::size_t> lanes;
-  const auto use_lane = [&](Address address, HostId host) {
-    const std::size_t replicas = ++lanes[{host, address}];
-    if (replicas == 1) use(address, config.hosts[host].ports);
-    require(replicas <= replicas_per_lane, "a lane of host {} has too many replicas", host);
-  };
-  for (const TurbineId turbine : config.turbines_in_service()) {
-    const UnitPlan& unit = schedule.units[turbine];
+  for (const Group& group : schedule.groups()) {
+    const auto use_lane = [&](Address address, HostId host) {
+      std::size_t& replicas = lanes[{host, address}];
+      if (replicas == 0) use(address, config.hosts[host].ports);
+      replicas += group.size;
+      require(replicas <= replicas_per_lane, "a lane of host {} has too many replicas", host);
+    };
+    const UnitPlan& unit = schedule.units[group.first];
     use(unit.turbine_address, config.plants[unit.plant].ports);
     for (const ReplicaPlan& replica : unit.replicas) {
       use_lane(replica.address, replica.host);
       if (const auto& old = replica.previous) use_lane(old->address, old->host);
     }
     for (const auto& [spare, _] : schedule.spares) {
-      use_lane(schedule.address_of({NodeId::replica(turbine, 0), spare}), spare);
+      use_lane(schedule.address_of({NodeId::replica(group.first, 0), spare}), spare);
     }
   }
   for (const auto& [spare, monitor] : schedule.spares) use(monitor, config.hosts[spare].ports);
@@ -225,12 +236,33 @@ void verify_stations(const Schedule& schedule) {
   require(next == schedule.units.size(), "turbine {} has no station", next);
 }
 
+// The groups divide the stations, and all the units of one have the same plan.
+void verify_group_of(const Schedule& schedule, TurbineId turbine) {
+  UnitPlan unit = schedule.units[turbine];
+  const Group group = unit.group;
+  const StationPlan& station = schedule.stations[schedule.station_of(turbine)];
+  const int end = group.first + group.size;
+  require(station.first <= group.first && group.first <= turbine && turbine < end &&
+              end <= station.first + station.turbines &&
+              group.size <= schedule.config.turbines_per_controller &&
+              schedule.units[end - 1].group == group && group.serves(turbine) != unit.retired,
+          "the group of turbine {} has the wrong turbines", turbine);
+  unit.retired = schedule.units[group.first].retired;
+  require(hash_of(unit) == hash_of(schedule.units[group.first]),
+          "turbine {} is not planned like the rest of its group", turbine);
+}
+
+bool names_a_group_in_service(const std::vector<UnitPlan>& units, TurbineId turbine) {
+  return turbine < units.size() && units[turbine].group.first == turbine &&
+         !units[turbine].group.units().empty();
+}
+
 void verify_distant_peers(const std::vector<UnitPlan>& units, NodeId self) {
   const auto peers_of = [&](NodeId id) { return units[id.unit].replicas[id.index].distant_peers; };
   for (const NodeId peer : peers_of(self)) {
-    require(peer.is_replica() && peer.unit < units.size() && peer.unit != self.unit &&
-                !units[peer.unit].retired,
-            "a distant peer of turbine {} is not a replica of another unit", self.unit);
+    require(
+        peer.is_replica() && peer.unit != self.unit && names_a_group_in_service(units, peer.unit),
+        "a distant peer of turbine {} is not a replica of another unit", self.unit);
     const auto theirs = peers_of(peer);
     require(std::count(theirs.begin(), theirs.end(), self) == 1,
             "a time link between turbines {} and {} is one-sided or doubled", self.unit, peer.unit);
@@ -240,7 +272,9 @@ void verify_distant_peers(const std::vector<UnitPlan>& units, NodeId self) {
 // The graph of distant peers must be connected, or its parts would drift apart for ever.
 void verify_time_reaches_all(const std::vector<UnitPlan>& units) {
   std::vector<bool> reached(units.size());
-  for (std::size_t unit = 0; unit < units.size(); ++unit) reached[unit] = units[unit].retired;
+  for (std::size_t unit = 0; unit < units.size(); ++unit) {
+    reached[unit] = !names_a_group_in_service(units, static_cast<TurbineId>(unit));
+  }
   const auto first =
       static_cast<TurbineId>(std::find(reached.begin(), reached.end(), false) - reached.begin());
   reached[first] = true;
@@ -301,6 +335,9 @@ void verify(const Schedule& schedule) {
   verify_second_addresses(config);
   verify_stations(schedule);
   verify_time_reaches_all(schedule.units);
+  for (TurbineId turbine = 0; turbine < config.turbines; ++turbine) {
+    verify_group_of(schedule, turbine);
+  }
 }
 
 }  // namespace tidal

@@ -14,7 +14,18 @@ static_assert(sizeof(SiteKey) == crypto_kdf_KEYBYTES);
 static_assert(sizeof(LinkKey) == crypto_shorthash_siphashx24_KEYBYTES);
 static_assert(sizeof(Tag) == crypto_shorthash_siphashx24_BYTES);
 
-LinkKey key_between(Instance a, Instance b, const SiteKey& site_key) {
+// A group has the name of its first unit. So that no key of that unit alone, or of a group of
+// another size, can speak for it, the sizes of both ends are part of the derivation.
+std::array<char, crypto_kdf_CONTEXTBYTES> context_of(Instance low, Instance high,
+                                                     const Schedule& schedule) {
+  const auto size_of = [&](Instance end) {
+    return static_cast<char>(end.node.is_in_unit() ? schedule.units[end.node.unit].group.size : 1);
+  };
+  if (size_of(low) == 1 && size_of(high) == 1) return {'t', 'i', 'd', 'a', 'l', 'i', 'n', 'k'};
+  return {'g', 'r', 'o', 'u', 'p', 's', size_of(low), size_of(high)};
+}
+
+LinkKey key_between(Instance a, Instance b, const Schedule& schedule, const SiteKey& site_key) {
   constexpr HostId host_mask = 0xfff;
   static_assert(limits::hosts < host_mask && monitor_node_index < 16);
   const auto number = [](Instance end) {
@@ -23,20 +34,22 @@ LinkKey key_between(Instance a, Instance b, const SiteKey& site_key) {
   };
   const std::uint64_t link = number(std::min(a, b)) << 32U | number(std::max(a, b));
   LinkKey key;
-  crypto_kdf_derive_from_key(key.data(), key.size(), link, "tidalink", site_key.data());
+  crypto_kdf_derive_from_key(key.data(), key.size(), link,
+                             context_of(std::min(a, b), std::max(a, b), schedule).data(),
+                             site_key.data());
   return key;
 }
 
 auto ends_of(const LinkKeys& link) { return std::pair{link.self, link.peer}; }
 
-// A unit's four nodes have links to each other. Gateways and spare monitors have links to every
-// replica, and between the two kinds.
+// A group's four nodes have links to each other. Gateways and spare monitors have links to every
+// controller, and between the two kinds.
 std::vector<NodeId> linked_nodes(NodeId node, const Schedule& schedule) {
   std::vector<NodeId> nodes;
   if (node.is_gateway() || node.is_monitor()) {
-    for (const TurbineId unit : schedule.config.turbines_in_service()) {
+    for (const Group& group : schedule.groups()) {
       for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-        nodes.push_back(NodeId::replica(unit, index));
+        nodes.push_back(NodeId::replica(group.first, index));
       }
     }
   } else {
@@ -54,12 +67,12 @@ std::vector<NodeId> linked_nodes(NodeId node, const Schedule& schedule) {
   return nodes;
 }
 
-// A spare runs the replicas of one dead host, and those replicas read each other's clocks.
-// Otherwise a small array that has lost two hosts would have no link left between its units. They
+// A spare runs the controllers of one dead host, and those read each other's clocks.
+// Otherwise a small array that has lost two hosts would have no link left between its groups. They
 // form a de Bruijn graph, in which each has at most four peers and is a few links from every other.
 std::set<NodeId> distant_peers_on_spare(NodeId self, const Schedule& schedule) {
   static_assert(limits::distant_peers >= 4);
-  const std::vector<NodeId> all = schedule.replicas_on(schedule.planned(self).host);
+  const std::vector<NodeId> all = schedule.controllers_on(schedule.planned(self).host);
   const auto own = static_cast<std::size_t>(std::ranges::find(all, self) - all.begin());
   std::set<NodeId> peers;
   for (const std::size_t other : {2 * own, 2 * own + 1, own / 2, (own + all.size()) / 2}) {
@@ -97,6 +110,7 @@ const LinkKeys* Keyring::find(Instance self, Instance peer) const {
 
 // Distant clocks are read only between planned instances, and between the instances on one spare.
 std::vector<Instance> partners_of(Instance self, const Schedule& schedule) {
+  self = schedule.node_of(self);
   std::vector<Instance> partners;
   for (const NodeId node : linked_nodes(self.node, schedule)) {
     const auto instances = schedule.instances_of(node);
@@ -119,10 +133,13 @@ std::vector<Instance> partners_of(Instance self, const Schedule& schedule) {
 Keyring keyring_of(std::span<const Instance> instances, const Schedule& schedule,
                    const SiteKey& site_key, const std::optional<SiteKey>& alternate_site_key) {
   Keyring keyring;
-  for (const Instance self : instances) {
+  std::set<Instance> nodes;
+  for (const Instance part : instances) nodes.insert(schedule.node_of(part));
+  for (const Instance self : nodes) {
     for (const Instance partner : partners_of(self, schedule)) {
-      LinkKeys link{self, partner, key_between(self, partner, site_key)};
-      if (alternate_site_key) link.alternate_key = key_between(self, partner, *alternate_site_key);
+      LinkKeys link{self, partner, key_between(self, partner, schedule, site_key)};
+      if (alternate_site_key)
+        link.alternate_key = key_between(self, partner, schedule, *alternate_site_key);
       keyring.links.push_back(link);
     }
   }
@@ -131,6 +148,7 @@ Keyring keyring_of(std::span<const Instance> instances, const Schedule& schedule
 }
 
 std::vector<Peer> peers_of(Instance self, const Schedule& schedule, const Keyring& keyring) {
+  self = schedule.node_of(self);
   const std::vector<HostId> zones = number_zones(schedule.config.hosts);
   const auto zone_of = [&](Instance end) {
     return end.host < zones.size() ? zones[end.host] : no_host;
