@@ -59,6 +59,4 @@ class SimulatedTurbine : public TurbineNode<TurbineModel> {
   void set_sensor_fault(SensorFault fault) { object().set_sensor_fault(fault); }
 };
 
-static_assert(Node<SimulatedTurbine>);
-
 }  // namespace tidal

@@ -32,6 +32,7 @@ class SampleLog {
 
   // For each seat: its backlog until there is no more, and then its sample.
   std::optional<Backlog> next_backlog(Seat seat);
+  void leave_out_earlier() { frame_.earlier.reset(); }  // which was for the last seat
   [[nodiscard]] const SampleFrame& frame() const { return frame_; }
   [[nodiscard]] bool sends_twice_to(Seat seat) const;
 

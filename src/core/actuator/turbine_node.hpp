@@ -1,11 +1,10 @@
-// A turbine as a node of its unit: the electronics between the network and the rotor. It runs no
+// A turbine as a part of its unit: the electronics between the network and the rotor. It runs no
 // control law and has no vote. spec/turbine-wire.md specifies what it does, for those who
 // build a real one, and plant/simulated_turbine.hpp attaches it to a model.
 //
-// The node wakes once a cycle, to close the previous cycle, drive the rotor and send the next
-// sample. Commands wait in the socket until then, and are checked against the time at which they
-// arrived, not the time at which they are read. Whatever its clock does, it never opens a cycle
-// twice.
+// Its station (core/group/station.hpp) wakes it once a cycle, to close the previous cycle, drive the
+// rotor and send the next sample. Commands are checked against the time at which they arrived, not
+// the time at which they are read. Whatever its station's clock does, it never opens a cycle twice.
 //
 // The turbine's protection does not depend on that. At every wake, whether or not a cycle may be
 // opened, the rotor is driven, the overspeed switch is read and the watchdog counts.
@@ -21,8 +20,9 @@
 #include "core/actuator/cycle_lease.hpp"
 #include "core/actuator/lock_report.hpp"
 #include "core/actuator/sample_log.hpp"
-#include "core/clock/node.hpp"
+#include "core/actuator/station_unit.hpp"
 #include "core/clock/reserved_cycles.hpp"
+#include "core/link/node_links.hpp"
 
 namespace tidal {
 
@@ -48,6 +48,7 @@ struct TurbineDiskState {
   LockSet locks;
   Format unit_format = 0;
   std::optional<Proof> proof;  // only after the last wake of a run
+  Duration lead{};             // of those cycles over its station's clock
 
   friend bool operator==(const TurbineDiskState&, const TurbineDiskState&) = default;
 
@@ -81,24 +82,24 @@ struct TurbineStart {
 };
 
 template <ControlledObject Object>
-class TurbineNode {
+class TurbineNode : public StationUnit {
  public:
   TurbineNode(const NodeConfig& node_config, const TurbineStart& start, Object object)
       : TurbineNode(node_config, start, std::move(object),
                     start.disk_state.value_or(TurbineDiskState{.used = start.first_cycle}),
                     first_guess(node_config.timetable, start)) {}
 
-  // The Node interface; see core/clock/node.hpp.
-  // What the frame `waited` at its sender counts for the clock, but never for the cycle's deadline.
-  void receive(Bytes bytes, LocalTime arrived, Duration waited = {});
-  Wake advance(LocalTime now);
-  std::optional<Datagram> transmit(LocalTime now);
-  [[nodiscard]] std::span<const TurbineLogEntry> log_entries() const { return log_; }
-  void clear_log_entries() { log_.clear(); }
-  [[nodiscard]] const ArrayClock& clock() const { return clock_; }
-  [[nodiscard]] const Traffic& traffic() const { return endpoint_.traffic(); }
-  void relink(const NodeConfig& node_config) { endpoint_.relink(node_config.peers); }
-  void set_losing_records(bool losing) { losing_records_ = losing; }  // reported in samples
+  [[nodiscard]] const UnitLinks& links() const final { return links_; }
+  [[nodiscard]] ArrayTime guess() const final { return guess_; }
+  [[nodiscard]] ArrayTime floor() const final {
+    return std::max(timetable_.start_of(lease_.last_used()) - earlier_lead_, ArrayTime{});
+  }
+  void receive(Row& row, const Arrival& arrival, NodeLinks& node) final;
+  bool advance(const Moment& moment, LocalTime due, NodeLinks& node) final;
+  [[nodiscard]] std::span<const TurbineLogEntry> log_entries() const final { return log_; }
+  void clear_log_entries() final { log_.clear(); }
+  void relink(const NodeConfig& node_config) final { links_.relink(node_config.peers); }
+  void set_losing_records(bool losing) final { losing_records_ = losing; }
 
   // The shell saves this before the first `advance`. After that it may save on another thread:
   // every second, at once when the state `differs_urgently_from` the last, and while `awaits_save`.
@@ -120,9 +121,6 @@ class TurbineNode {
   BlackBox& black_box() { return black_box_; }  // for its shell to store
 
  private:
-  // A turbine whose clock steps back must wait until it reaches unused cycles again. So it follows
-  // its replicas back only this far. Beyond that, they have to step forward to it.
-  static constexpr Duration longest_step_back = 1s;
   // A sample that is sent later than this leaves the unit too little of the cycle.
   static constexpr int on_time_slots = 2;
   // Long enough for the replicas, if they are up, to correct an unsynchronized clock.
@@ -143,19 +141,20 @@ class TurbineNode {
     return cycle + 1h / timetable_.timing.cycle;
   }
 
-  [[nodiscard]] CommandArrival arrival_of(ReplicaIndex from, LocalTime arrived) const;
+  [[nodiscard]] CommandArrival arrival_of(ReplicaIndex from, const Arrival& arrival) const;
+  void raise_lead(Duration lead, ArrayTime now);
   void close();
   void record(const Sample& sample, bool had_majority);
   void log_measurements(Cycle cycle);
-  bool may_open(Cycle cycle, LocalTime now);
+  bool may_open(Cycle cycle, ClockState state);
   void advance_object(Cycle cycle, Cycle next_to_open);
-  Sample open(Cycle cycle, LocalTime now);
-  [[nodiscard]] LocalTime next_wake(LocalTime now) const;
+  Sample open(Cycle cycle, const Moment& moment);
+  void post(NodeLinks& node);
 
-  TurbineId id_;
   Timetable timetable_;
-  Endpoint endpoint_;
-  ArrayClock clock_;
+  UnitLinks links_;
+  ArrayTime guess_;
+  Duration earlier_lead_;  // from its disk, until it has opened a cycle
   Object object_;
   Actuator actuator_;
   LockReport lock_report_;
@@ -171,132 +170,137 @@ class TurbineNode {
   Cycle ceiling_;
   ArrayTime told_time_ = ArrayTime::min();  // the latest of any replica whose clock was running
   std::int64_t suspect_leaps_ = 0;          // consecutive wakes; see may_open
-  LocalTime wake_;
   LocalTime woke_at_;
   Cycle woke_in_;  // the cycle of the last wake, opened or not
   std::array<std::optional<LocalTime>, replicas_per_unit> last_frame_;
-  // After each wake every replica is sent the sample or, if there is none, only the time.
-  std::optional<Sample> sample_;
-  Seat next_recipient_ = seats;
-  bool has_sent_signals_ = false;  // of the black box, to that recipient
+  std::optional<Sample> sample_;  // of the open cycle
 };
 
 template <ControlledObject Object>
 TurbineNode<Object>::TurbineNode(const NodeConfig& node_config, const TurbineStart& start,
                                  Object object, const TurbineDiskState& saved, ArrayTime guess)
-    : id_(node_config.self.unit),
-      timetable_(node_config.timetable),
-      endpoint_(node_config.self, start.incarnation, node_config.schedule, node_config.peers,
-                node_config.address, start.formats),
-      clock_(node_config, start.now, guess, timetable_.start_of(timetable_.sanitized(saved.used)),
-             start.sync),
+    : timetable_(node_config.timetable),
+      links_(node_config.self, node_config.self.unit, start.incarnation, node_config.peers),
+      guess_(guess),
+      earlier_lead_(saved.lead > 0ns && is_within_max_duration(saved.lead) ? saved.lead : 0ns),
       object_(std::move(object)),
       actuator_(timetable_.timing, node_config.ratings,
                 start.proof().value_or(Proof{saved.latch}).latch, saved.durable, saved.locks,
-                saved.unit_format, {run_id_of(start.incarnation), start.proof()}),
-      samples_(timetable_.timing, start.incarnation,
+                saved.unit_format, {run_id_of(links_.incarnation()), start.proof()}),
+      samples_(timetable_.timing, links_.incarnation(),
                object_.instruments().measurements_per_sample(), start.saved_by()),
       black_box_(timetable_.timing, object_.instruments().measurements_per_sample() > 0),
       fence_lost_(start.disk_state.has_value()),
       lease_(timetable_.timing.cycle, timetable_.sanitized(saved.used),
              start.disk_state.has_value(), start.now),
       ceiling_(ceiling_above(timetable_.cycle_at(guess))),
-      wake_(start.now),
       woke_at_(start.now),
       woke_in_(timetable_.cycle_at(guess)) {
   log_.reserve(reserved_log_entries);
-  endpoint_.adopt(id_, saved.assignment);
+  links_.adopt(saved.assignment);
 }
 
 template <ControlledObject Object>
-void TurbineNode<Object>::receive(Bytes bytes, LocalTime arrived, Duration waited) {
+void TurbineNode<Object>::receive(Row& row, const Arrival& arrival, NodeLinks& node) {
   // While pairs come, only they say who the replicas are. Any other assignment may be one that the
   // unit has given up (core/unit/reconfiguration.hpp).
   const bool has_pairs = actuator_.last_pair() + limits::watchdog_cycles >= woke_in_;
-  endpoint_.defend_assignment(has_pairs ? std::optional{endpoint_.assignment(id_).since}
+  links_.defend_assignment(has_pairs ? std::optional{links_.assignment().since}
                                         : std::nullopt);
-  const Delivery* frame = endpoint_.open(bytes, arrived - waited);
-  if (frame == nullptr || !frame->from.is_replica()) return;
+  if (!links_.admit(row, arrival.at, node)) return;
+  const Delivery* frame = &row.delivery;
   const auto* vote = std::get_if<Vote>(&frame->message);
   if (frame->is_from_learner) {
     if (vote != nullptr) samples_.hear(learner_seat, *frame, *vote);
     return;
   }
   const ReplicaIndex from = frame->from.index;
-  clock_.observe(*frame, arrived - waited);
-  last_frame_[from] = arrived;
+  last_frame_[from] = arrival.at;
+  raise_lead(row.head.lead, arrival.time);
   if (frame->stamp.state != ClockState::cold) told_time_ = std::max(told_time_, frame->stamp.time);
 
   if (vote != nullptr) {
     samples_.hear(from, *frame, *vote);
     if (vote->ballot && vote->run == samples_.run())
-      actuator_.receive(*vote->ballot, arrival_of(from, arrived), log_);
+      actuator_.receive(*vote->ballot, arrival_of(from, arrival), log_);
   } else if (const auto* stop = std::get_if<SafeStop>(&frame->message)) {
-    actuator_.receive(*stop, arrival_of(from, arrived), log_);
+    actuator_.receive(*stop, arrival_of(from, arrival), log_);
   } else if (const auto* leap = std::get_if<Leap>(&frame->message)) {
-    // Only a search for a base needs one, so no replica can move the time of a running unit.
-    if (leap->applies_in(arrival_of(from, arrived).cycle) && !samples_.has_base()) {
-      clock_.leap(arrived, timetable_, *leap);
+    if (leap->applies_in(arrival_of(from, arrival).cycle) &&
+        timetable_.sanitized(leap->to) == leap->to) {
+      raise_lead(links_.lead() + timetable_.timing.cycle * (leap->to - leap->from), arrival.time);
     }
   }
 }
 
+// Only a search for a base needs this, so no replica can move the time of a running unit.
 template <ControlledObject Object>
-Wake TurbineNode<Object>::advance(LocalTime now) {
-  if (now < wake_) {
-    if (wake_ - now <= 2 * timetable_.timing.cycle) return {wake_};  // too early
-    // The oscillator has jumped back. Array time goes on from where this wake was due.
-    clock_.undo_jump(wake_, now);
-  }
+void TurbineNode<Object>::raise_lead(Duration lead, ArrayTime now) {
+  if (lead <= links_.lead() || samples_.has_base() || !is_within_max_duration(lead)) return;
+  if (is_within_max_duration((now + lead).time_since_epoch())) links_.set_lead(lead);
+}
 
+template <ControlledObject Object>
+bool TurbineNode<Object>::advance(const Moment& moment, LocalTime due, NodeLinks& node) {
+  const LocalTime now = moment.now;
   // Within the clocks' bound a cycle counts as one, or drift would end ride-through a cycle early.
   const Timing& timing = timetable_.timing;
-  const Duration slept = std::max(now, wake_) - std::exchange(woke_at_, now);
+  const Duration slept = std::max(now, due) - std::exchange(woke_at_, now);
   const bool is_one_cycle = sample_ && slept <= timing.cycle + timing.clock_bound;
   actuator_.pass_time(is_one_cycle ? std::min(slept, timing.cycle) : slept);
   close();
-  clock_.correct(now);
   sample_.reset();
-  const Cycle cycle = timetable_.cycle_at(clock_.estimate(now));
+  // If all clocks have restarted, they have gone on from beyond the used cycles, and need no lead.
+  const bool is_behind = moment.time + links_.lead() + 1s < timetable_.start_of(lease_.last_used());
+  if (moment.state != ClockState::cold && is_behind) raise_lead(earlier_lead_, moment.time);
+  const Cycle cycle = timetable_.cycle_at(moment.time + links_.lead());
   lease_.on_wake();
-  const bool synchronized = clock_.state(now) == ClockState::synchronized;
-  if (may_open(cycle, now) && lease_.covers(cycle, now, synchronized)) {
+  const bool synchronized = moment.state == ClockState::synchronized;
+  if (may_open(cycle, moment.state) && lease_.covers(cycle, now, synchronized)) {
     advance_object(cycle, cycle);
-    sample_ = open(cycle, now);
+    sample_ = open(cycle, moment);
   } else {
     actuator_.pass_unopened(lease_.first_unused(), log_);
     advance_object(cycle, lease_.first_unused());
   }
-  next_recipient_ = 0;
-  has_sent_signals_ = false;
-  wake_ = next_wake(now);
-  return {wake_};
+  post(node);
+  return sample_.has_value();
 }
 
+// Every replica is sent the sample or, if there is none, only the time. Most are sent the same.
 template <ControlledObject Object>
-std::optional<Datagram> TurbineNode<Object>::transmit(LocalTime now) {
-  const Stamp stamp = clock_.stamp(now);
-  if (next_recipient_ == learner_seat && !endpoint_.learner()) ++next_recipient_;
-  if (next_recipient_ == seats) return endpoint_.next_challenge(now, stamp);
-
-  const Seat seat = next_recipient_;
-  const auto seal = [&](const Message& message) {
-    if (seat == learner_seat) return endpoint_.seal_for_learner(message, now, stamp);
-    return endpoint_.seal(NodeId::replica(id_, seat), message, now, stamp);
-  };
-  const SignalValues* signals =
-      sample_ && samples_.frame().recorded ? black_box_.signals() : nullptr;
-  if (signals != nullptr && !std::exchange(has_sent_signals_, true)) return seal(*signals);
-  // The sample goes last, since a replica steps as soon as it has that.
-  const std::optional<Backlog> backlog = sample_ ? samples_.next_backlog(seat) : std::nullopt;
-  if (!backlog) {
-    ++next_recipient_;
-    has_sent_signals_ = false;
+void TurbineNode<Object>::post(NodeLinks& node) {
+  const TurbineId unit = links_.unit();
+  const RowHead head = links_.head();
+  Bounded<Instance, seats> nodes;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    nodes.push_back(links_.node_of(NodeId::replica(unit, index)));
   }
-  if (!sample_) return seal(TimeOnly{});
-  Datagram datagram = backlog ? seal(*backlog) : seal(samples_.frame());
-  datagram.twice = samples_.sends_twice_to(seat);
-  return datagram;
+  if (const std::optional<Instance>& learner = links_.learner())
+    nodes.push_back(links_.node_of(*learner));
+  if (!sample_) return node.post(nodes, unit, head, TimeOnly{});
+
+  if (const SignalValues* signals = samples_.frame().recorded ? black_box_.signals() : nullptr)
+    node.post(nodes, unit, head, *signals);
+  std::array<Bounded<Instance, seats>, 2> up_to_date;  // by whether they are sent it twice
+  for (Seat seat = 0; seat < nodes.size(); ++seat) {
+    const std::span<const Instance> to{&nodes[seat], 1};
+    const Posting posting{.twice = samples_.sends_twice_to(seat)};
+    // The sample goes last, since a replica steps as soon as it has that.
+    while (const std::optional<Backlog> backlog = samples_.next_backlog(seat)) {
+      node.post(to, unit, head, *backlog, posting);
+    }
+    if (samples_.frame().earlier) {
+      node.post(to, unit, head, samples_.frame(), posting);
+    } else {
+      up_to_date[posting.twice ? 1 : 0].push_back(nodes[seat]);
+    }
+  }
+  samples_.leave_out_earlier();
+  for (const bool twice : {false, true}) {
+    const std::span<const Instance> to = up_to_date[twice ? 1 : 0];
+    if (!to.empty()) node.post(to, unit, head, samples_.frame(), {.twice = twice});
+  }
 }
 
 template <ControlledObject Object>
@@ -309,12 +313,12 @@ void TurbineNode<Object>::close() {
   if (!count.pair) return;
 
   actuator_.raise_durable(samples_.saved_by_pair(count));
-  endpoint_.adopt(id_, count.command.seated);
-  const std::optional<Instance>& learner = endpoint_.learner();
-  if (learner && endpoint_.assignment(id_).hosts[learner->node.index] == learner->host) {
+  links_.adopt(count.command.seated);
+  const std::optional<Instance>& learner = links_.learner();
+  if (learner && links_.assignment().hosts[learner->node.index] == learner->host) {
     samples_.seat_learner(learner->node.index);
   }
-  endpoint_.set_learner(count.command.learner);
+  links_.set_learner(count.command.learner);
 }
 
 template <ControlledObject Object>
@@ -346,14 +350,16 @@ TurbineDiskState TurbineNode<Object>::disk_state() const {
           ceiling,
           actuator_.feedback().latch,
           actuator_.feedback().durable,
-          endpoint_.assignment(id_),
+          links_.assignment(),
           actuator_.feedback().locks,
-          actuator_.feedback().unit_format};
+          actuator_.feedback().unit_format,
+          std::nullopt,
+          std::max(links_.lead(), earlier_lead_)};
 }
 
 template <ControlledObject Object>
-CommandArrival TurbineNode<Object>::arrival_of(ReplicaIndex from, LocalTime arrived) const {
-  const ArrayTime time = clock_.estimate(arrived);
+CommandArrival TurbineNode<Object>::arrival_of(ReplicaIndex from, const Arrival& arrival) const {
+  const ArrayTime time = arrival.time + links_.lead();
   const Cycle cycle = timetable_.cycle_at(time);
   return {from, cycle, time - timetable_.start_of(cycle)};
 }
@@ -364,8 +370,7 @@ CommandArrival TurbineNode<Object>::arrival_of(ReplicaIndex from, LocalTime arri
 //
 // It also keeps to the cycles that a replica's disk has reserved, since it may lose its own disk.
 template <ControlledObject Object>
-bool TurbineNode<Object>::may_open(Cycle cycle, LocalTime now) {
-  const ClockState state = clock_.state(now);
+bool TurbineNode<Object>::may_open(Cycle cycle, ClockState state) {
   const Cycle last = lease_.last_used();
   const bool suspect = state != ClockState::synchronized && cycle > last + limits::watchdog_cycles;
   suspect_leaps_ = suspect ? suspect_leaps_ + 1 : 0;
@@ -390,16 +395,17 @@ void TurbineNode<Object>::advance_object(Cycle cycle, Cycle next_to_open) {
 }
 
 template <ControlledObject Object>
-Sample TurbineNode<Object>::open(Cycle cycle, LocalTime now) {
+Sample TurbineNode<Object>::open(Cycle cycle, const Moment& moment) {
+  const LocalTime now = moment.now;
   const Timing& timing = timetable_.timing;
   // The fence is not saved, but every epoch from before the restart is below this one. The unit's
   // new run begins with a higher epoch.
   if (std::exchange(fence_lost_, false)) actuator_.raise_fence(epoch_floor(cycle));
   lease_.use(cycle, now);
-  clock_.raise_floor(timetable_.start_of(cycle) - longest_step_back);
+  earlier_lead_ = {};
   ceiling_ = ceiling_above(cycle);
 
-  const Duration late = clock_.estimate(now) - timetable_.start_of(cycle);
+  const Duration late = moment.time + links_.lead() - timetable_.start_of(cycle);
   const bool on_time = late <= on_time_slots * timing.slot;
   actuator_.open(cycle, on_time, log_);
 
@@ -422,16 +428,8 @@ Sample TurbineNode<Object>::open(Cycle cycle, LocalTime now) {
   actuator_.check_sensors(object_.instruments().alarm(), cycle, log_);
   samples_.append(sample, black_box_.next(), object_.instruments().measurements());
   if (!samples_.frame().recorded) black_box_.on_left_out();
-  if (!samples_.has_base()) endpoint_.set_learner(std::nullopt);
+  if (!samples_.has_base()) links_.set_learner(std::nullopt);
   return sample;
-}
-
-// The node wakes even for a cycle that it may not open, because the replicas need its time.
-template <ControlledObject Object>
-LocalTime TurbineNode<Object>::next_wake(LocalTime now) const {
-  if (clock_.state(now) == ClockState::cold) return now + timetable_.timing.cycle;
-  const Cycle next = timetable_.cycle_at(clock_.estimate(now)) + 1;
-  return clock_.when(timetable_.start_of(next));
 }
 
 }  // namespace tidal

@@ -46,7 +46,7 @@ double as_ppm(Duration gain, Duration span) { return 1e6 * in_s(gain) / in_s(spa
 
 ArrayClock::ArrayClock(const NodeConfig& node_config, LocalTime now, ArrayTime guess,
                        ArrayTime floor, Sync sync)
-    : self_(node_config.self),
+    : self_(node_config.node()),
       timing_(node_config.timetable.timing),
       floor_(floor),
       sync_(sync),

@@ -1,6 +1,7 @@
 // Clock synchronization without masters: one node's estimate of array time, and the bound on its
 // error. The terms are those of Kopetz, "Real-Time Systems", chapter 3. journal/time.md has the
-// measurements behind each rule and gain.
+// measurements behind each rule and gain. A node has one clock for all the units of its group. So
+// here a "replica" is a group's controller, the "turbine" is its station, and a "unit" is all four.
 //
 // Reading. Each round trip yields a reading of the other clock, as an interval (remote_clock.hpp).
 //
@@ -74,13 +75,6 @@ class ArrayClock {
     if (estimate(now) < floor_) step(now, floor_ - estimate(now));
   }
   void raise_floor(ArrayTime floor) { floor_ = std::max(floor_, floor); }
-
-  // Steps forward by whole cycles, as the rest of the unit does. It is unsynchronized until it has
-  // read their clocks again.
-  void leap(LocalTime now, const Timetable& timetable, const Leap& leap) {
-    if (cold_ || timetable.sanitized(leap.to) != leap.to) return;
-    step(now, timetable.start_of(leap.to) - timetable.start_of(leap.from));
-  }
 
   // For an oscillator that reads `now` where it should have read `due`: keeps array time from
   // jumping with it. No reading can be trusted across the jump.

@@ -52,7 +52,7 @@ class Controller {
   std::optional<Datagram> transmit(LocalTime now);
   void take_log_entries(const auto& record);
   void for_each_unit(const auto& visit) const {
-    for (const Slot& slot : slots_) visit(slot.id, slot.lead);
+    for (const Member& member : members_) visit(member.id, member.lead);
   }
   [[nodiscard]] const ArrayClock& clock() const { return clock_; }
   [[nodiscard]] const Traffic& traffic() const { return links_.traffic(); }
@@ -92,7 +92,7 @@ class Controller {
  private:
   struct Origin;  // what a replica is built from
 
-  struct Slot {
+  struct Member {
     NodeId id;
     bool is_awake = true;  // its checksum has been checked since it was last taken
     bool is_saving = false;
@@ -105,15 +105,15 @@ class Controller {
     std::shared_ptr<Origin> origin{};
   };
 
-  Slot* slot_of(TurbineId unit);
-  Replica* awaken(Slot& slot);
-  void rebuild(Slot& slot, LocalTime now);
-  static void take_note_of(Slot& slot);
-  static void seal(Slot& slot);
+  Member* member_of(TurbineId unit);
+  Replica* awaken(Member& member);
+  void rebuild(Member& member, LocalTime now);
+  static void take_note_of(Member& member);
+  static void seal(Member& member);
   bool reads_clock_of(const Delivery& frame, LocalTime arrived);
   Moment keep_time(LocalTime now);
   void finish_saves(bool synced);
-  void serve(Slot& slot, const Moment& moment, bool may_save);
+  void serve(Member& member, const Moment& moment, bool may_save);
   void send_time(const Moment& moment);
   [[nodiscard]] bool is_idle() const;
   [[nodiscard]] Wake next_wake(const Moment& moment) const;
@@ -130,7 +130,7 @@ class Controller {
   ArrayClock clock_;
 
   NodeLinks links_;
-  std::vector<Slot> slots_;
+  std::vector<Member> members_;
   std::vector<UnitSave> saves_;  // that the shell is to write, or is writing
   std::vector<std::shared_ptr<Origin>> saved_from_;  // keeps those alive if their unit is retired
   bool has_new_saves_ = false;
@@ -146,10 +146,10 @@ void Controller::take_log_entries(const auto& record) {
     record(id, ReplicaLogEntry{Event{{}, EventKind::corrupt, id.index}});
   }
   found_corrupt_.clear();
-  for (Slot& slot : slots_) {
-    if (!slot.replica) continue;
-    for (const ReplicaLogEntry& entry : slot.replica->log_entries()) record(slot.id, entry);
-    slot.replica->clear_log_entries();
+  for (Member& member : members_) {
+    if (!member.replica) continue;
+    for (const ReplicaLogEntry& entry : member.replica->log_entries()) record(member.id, entry);
+    member.replica->clear_log_entries();
   }
 }
 

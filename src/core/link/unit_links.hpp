@@ -87,6 +87,7 @@ class UnitLinks {
     // The rest is from its rows.
     Incarnation process{};
     std::uint64_t life = 0;
+    Incarnation incarnation{};
     std::uint64_t sequence = 0;  // of the latest frame that had one
     LocalTime heard{};
     Cycle saved_assignment{};
@@ -97,7 +98,7 @@ class UnitLinks {
   [[nodiscard]] const Partner* find(Instance peer) const;
   [[nodiscard]] bool is_candidate(const Partner& partner) const;
   [[nodiscard]] bool trusts_assignment_from(const Partner& partner) const;
-  static bool note_life(Partner& partner, Row& row, LocalTime arrived);
+  bool note_life(Partner& partner, Row& row, LocalTime arrived) const;
   void compare_assignments(Partner& partner, const Row& row, NodeLinks& node);
   void assign_as_planned();
 

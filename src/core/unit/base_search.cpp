@@ -29,7 +29,7 @@ struct Origin {
 Format format_of_gateways(const Outlook& replica) {
   for (const Format format : {rehearsal_format, newest_format, oldest_format}) {
     const auto speaks_it = [&](NodeId gateway) {
-      return replica.endpoint.speaks({gateway}, format);
+      return replica.speaks({gateway}, format);
     };
     if (std::ranges::any_of(replica.topology.gateways, speaks_it)) return format;
   }
@@ -68,7 +68,7 @@ void send_offer(const BaseSearch::ProposedBase& base, const Outlook& replica, Ou
     if (peer == base.author) continue;
     const Instance to = replica.instance_of(peer);
     outbox.post(to.node,
-                BaseOffer{base.state, wrap(base.key, replica.endpoint, to), has_law, base.author});
+                BaseOffer{base.state, wrap(base.key, replica, to), has_law, base.author});
   }
 }
 
@@ -110,7 +110,7 @@ UnitHosts last_seated_hosts(const ColdStartTally& tally, const Assignment& prese
 // An old host says so only if its disk has no orders from after the move (replica.cpp).
 bool has_left(ReplicaIndex index, HostId old_host, const Outlook& replica) {
   const Instance old{{replica.topology.self.unit, index}, old_host};
-  return replica.endpoint.saved_assignment_of(old) == replica.assignment().since;
+  return replica.links.saved_assignment_of(old) == replica.assignment().since;
 }
 
 // Time has gone on unbroken if a replica has run on, or the turbine has had a pair since it
@@ -204,7 +204,7 @@ void BaseSearch::on_offer(ReplicaIndex from, const BaseOffer& offer, const Outlo
                         contains(replica.build.laws, state.law.fingerprint) == offer.has_law;
   if (!can_step || state.seated.since != replica.assignment().since) return;
   const auto key =
-      unwrap(offer.wrapped_key, state.note_key, replica.endpoint, replica.instance_of(from));
+      unwrap(offer.wrapped_key, state.note_key, replica, replica.instance_of(from));
   if (key) offered = {offer.author, state, *key, hash_of(state), offer.author == from};
 }
 
@@ -315,7 +315,7 @@ bool BaseSearch::is_its_turn(const Outlook& replica) {
 }
 
 Hash BaseSearch::unique(const Outlook& replica) const {
-  return hash_of(Origin{run_, replica.endpoint.incarnation(), replica.cycle});
+  return hash_of(Origin{run_, replica.links.incarnation(), replica.cycle});
 }
 
 // A unit that has since saved another run has dealt with the latch, perhaps unseen by the reporter.
@@ -329,7 +329,7 @@ void BaseSearch::restore_lost_latch(SetpointState& state) const {
 void BaseSearch::adopt(GroundState state, const Outlook& replica) {
   restore_lost_latch(state.setpoint_state);
   const NoteKey key =
-      replica.endpoint.secrets(replica.instance_of(replica.topology.peers[0]), unique(replica))[0];
+      replica.secrets(replica.instance_of(replica.topology.peers[0]), unique(replica))[0];
   state.run = run_;
   state.place = {};
   state.note_key = id_of(key);

@@ -25,7 +25,7 @@
 // seated, or the old one has saved that it has left.
 //
 // A unit that starts late takes its time from those that are running, and that may lie before its
-// own base. Its four clocks then first *leap* past that.
+// own base. Its time then first *leaps* past that.
 #pragma once
 
 #include <array>

@@ -114,7 +114,7 @@ std::optional<ReplicaIndex> Follower::choose_giver(const Outlook& replica) {
   return giver_;
 }
 
-bool Follower::on_part(const CheckpointPart& part, const Endpoint& endpoint, Instance from) {
+bool Follower::on_part(const CheckpointPart& part, const Outlook& replica, Instance from) {
   if (has_state_ || part.run != run_ || giver_ != from.node.index) return false;
   checkpoint_.receive(part);
   if (!checkpoint_.is_whole()) {
@@ -122,9 +122,9 @@ bool Follower::on_part(const CheckpointPart& part, const Endpoint& endpoint, Ins
     return false;
   }
   std::optional<NoteKey> key;
-  if (machine_.restore(checkpoint_.bytes(), checkpoint_.digest(), endpoint.formats()) &&
+  if (machine_.restore(checkpoint_.bytes(), checkpoint_.digest(), replica.build.formats) &&
       state().run == run_) {
-    key = unwrap(part.wrapped_key, state().note_key, endpoint, from);
+    key = unwrap(part.wrapped_key, state().note_key, replica, from);
   }
   if (!key) {
     checkpoint_.clear();

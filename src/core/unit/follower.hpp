@@ -91,7 +91,7 @@ class Follower {
   std::optional<ReplicaIndex> choose_giver(const Outlook& replica);
   PartsWanted next_wanted() { return checkpoint_.next_wanted(); }
   // Returns whether it now has a state.
-  bool on_part(const CheckpointPart& part, const Endpoint& endpoint, Instance from);
+  bool on_part(const CheckpointPart& part, const Outlook& replica, Instance from);
   // Whether it has looked for a giver in vain.
   [[nodiscard]] bool needs_new_run() const { return lonely_wakes_ == patience_wakes; }
   // Posts those parts through `post`, if it has a checkpoint that the asker's laws can step.
@@ -130,9 +130,9 @@ void Follower::give(const PartsWanted& wanted, const LawFingerprints& laws, cons
                     Instance to, const auto& post) {
   if (!has_state_ || !checkpoint_.is_whole()) return;
   if (!needs_no_law(state()) && !replica.computes_alike(state().law.fingerprint, laws)) return;
-  if (!replica.endpoint.speaks(to, state().configuration().format)) return;
+  if (!replica.speaks(to, state().configuration().format)) return;
   checkpoint_.on_fetch(wanted);
-  CheckpointPart part{.run = run_, .wrapped_key = wrap(machine_.key(), replica.endpoint, to)};
+  CheckpointPart part{.run = run_, .wrapped_key = wrap(machine_.key(), replica, to)};
   // The asker may know only of parts that an earlier checkpoint had.
   const bool is_other = wanted.digest != checkpoint_.digest();
   std::uint16_t nth = 0;

@@ -1,5 +1,7 @@
 #include "core/unit/note.hpp"
 
+#include "core/unit/outlook.hpp"
+
 #include <algorithm>
 #include <bit>
 #include <functional>
@@ -50,13 +52,13 @@ Hash id_of(const NoteKey& key) {
   return std::bit_cast<std::array<Hash, 2>>(authenticate(key, Encoded{false}.bytes()))[0];
 }
 
-Tag wrap(const NoteKey& key, const Endpoint& endpoint, Instance peer) {
-  return exclusive_or(key, endpoint.secrets(peer, id_of(key))[0]);
+Tag wrap(const NoteKey& key, const Outlook& replica, Instance peer) {
+  return exclusive_or(key, replica.secrets(peer, id_of(key))[0]);
 }
 
-std::optional<NoteKey> unwrap(const Tag& wrapped, Hash id, const Endpoint& endpoint,
+std::optional<NoteKey> unwrap(const Tag& wrapped, Hash id, const Outlook& replica,
                               Instance peer) {
-  for (const Tag& secret : endpoint.secrets(peer, id)) {
+  for (const Tag& secret : replica.secrets(peer, id)) {
     const NoteKey key = exclusive_or(wrapped, secret);
     if (id_of(key) == id) return key;
   }

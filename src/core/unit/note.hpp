@@ -9,9 +9,11 @@
 
 #include <optional>
 
-#include "core/wire/endpoint.hpp"
+#include "core/wire/frames.hpp"
 
 namespace tidal {
+
+struct Outlook;
 
 using NoteKey = LinkKey;
 
@@ -24,7 +26,7 @@ std::optional<Note> open_note(const SealedNote& sealed, const GroundState& state
 
 // For GroundState::note_key. It gives nothing of the key away.
 Hash id_of(const NoteKey& key);
-Tag wrap(const NoteKey& key, const Endpoint& endpoint, Instance peer);
-std::optional<NoteKey> unwrap(const Tag& wrapped, Hash id, const Endpoint& endpoint, Instance peer);
+Tag wrap(const NoteKey& key, const Outlook& replica, Instance peer);
+std::optional<NoteKey> unwrap(const Tag& wrapped, Hash id, const Outlook& replica, Instance peer);
 
 }  // namespace tidal

@@ -3,10 +3,10 @@
 
 #include <algorithm>
 
+#include "core/link/unit_links.hpp"
 #include "core/unit/heard_peers.hpp"
 #include "core/unit/setpoint_persister.hpp"
 #include "core/unit/topology.hpp"
-#include "core/wire/endpoint.hpp"
 
 namespace tidal {
 
@@ -22,9 +22,13 @@ struct Outlook {
     return {{topology.self.unit, peer}, assignment().hosts[peer]};
   }
 
+  // These two are the Endpoint's, for a part of this unit or a gateway.
+  [[nodiscard]] bool speaks(Instance peer, Format format) const;
+  [[nodiscard]] std::array<Tag, 2> secrets(Instance peer, Hash nonce) const;
+
   // Whether the current schedule allows the unit to run on these hosts.
   [[nodiscard]] bool is_scheduled(const UnitHosts& hosts) const {
-    return endpoint.has_links_for(topology.self.unit, hosts) &&
+    return links.has_links_for(hosts) &&
            std::ranges::count(topology.instances, hosts[index()], &Instance::host) > 0;
   }
 
@@ -46,6 +50,7 @@ struct Outlook {
   const Topology& topology;
   const Build& build;
   const Endpoint& endpoint;
+  const UnitLinks& links;
   const HeardPeers& heard;
   const SetpointPersister& persister;
   const Sample& sample;  // the latest from the turbine

@@ -18,9 +18,9 @@ namespace tidal {
 // ---- Messages ----
 
 using Recipients =
-    Bounded<NodeId, std::max({limits::gateways, limits::distant_peers, limits::spares})>;
+    Bounded<NodeId, std::max(limits::gateways, limits::spares)>;
 
-// Messages wait here unencoded, so that each is time-stamped only at the moment that it leaves.
+// Messages wait here until the end of the replica's turn in a wake.
 class Outbox {
  public:
   struct Queued {
@@ -36,7 +36,7 @@ class Outbox {
 
   void post(const Recipients& to, const auto& message) {
     if (to.empty()) return;
-    ensure(queue_.size() < capacity, "the shell sends everything after each advance");
+    ensure(queue_.size() < capacity, "the outbox is emptied after each advance");
     queue_.emplace_back(to, message);
   }
 
@@ -57,21 +57,14 @@ class Outbox {
     queue_.back().after_save = true;
   }
 
-  // The oldest message that has a recipient left, or null.
-  Queued* next() {
-    while (sent_ < queue_.size() && queue_[sent_].to.empty()) ++sent_;
-    if (sent_ < queue_.size()) return &queue_[sent_];
-    sent_ = 0;
-    queue_.clear();
-    return nullptr;
-  }
+  [[nodiscard]] std::span<const Queued> all() const { return queue_; }
+  void clear() { queue_.clear(); }
 
   void add_to(WorkingSet& set) const { set.add(queue_.data(), 3); }
 
  private:
   static constexpr std::size_t capacity = 96 + limits::requests_per_cycle;
 
-  std::size_t sent_ = 0;
   std::vector<Queued> queue_;  // reserved, so the pages of unused entries are never mapped
 };
 

@@ -29,10 +29,10 @@ bool can_move(const Outlook& replica, ReplicaIndex moved, const UnitHosts& hosts
   if (moved == replica.topology.self.index) return true;
 
   const Instance candidate{{replica.topology.self.unit, moved}, target};
-  if (!replica.endpoint.speaks(candidate, replica.configuration().format)) return false;
-  if (!replica.computes_alike(replica.configuration().law, replica.endpoint.laws_of(candidate)))
+  if (!replica.speaks(candidate, replica.configuration().format)) return false;
+  if (!replica.computes_alike(replica.configuration().law, replica.links.laws_of(candidate)))
     return false;
-  const std::optional<LocalTime> heard = replica.endpoint.last_heard(candidate);
+  const std::optional<LocalTime> heard = replica.links.last_heard(candidate);
   return heard && abs(replica.now - *heard) <=
                       candidate_timeout_cycles * replica.topology.timetable.timing.cycle;
 }
@@ -74,8 +74,8 @@ std::optional<Configuration> best_spare_for(const Outlook& replica, ReplicaIndex
     Configuration wanted = replica.configuration();
     if (std::exchange(wanted.assignment.hosts[moved], spare) == spare) continue;
     if (!can_move(replica, moved, wanted.assignment.hosts)) continue;
-    const bool is_free = !replica.endpoint.shares_a_zone(instance_of(moved, wanted), survivor);
-    if (is_free && replica.endpoint.shares_a_zone(instance_of(moved, wanted), silent))
+    const bool is_free = !replica.links.shares_a_zone(instance_of(moved, wanted), survivor);
+    if (is_free && replica.links.shares_a_zone(instance_of(moved, wanted), silent))
       return wanted;
     std::optional<Configuration>& first = is_free ? in_free_zone : in_used_zone;
     if (!first) first = wanted;
@@ -137,7 +137,7 @@ bool may_decide(const Outlook& replica, const Relocation& move) {
 
 // The same configuration, with its assignment dated after any other that has been heard of.
 std::optional<Configuration> outdating(const Outlook& replica, Configuration wanted) {
-  const Cycle other = std::max(replica.endpoint.rival_assignment(), replica.assignment().since);
+  const Cycle other = std::max(replica.links.rival_assignment(), replica.assignment().since);
   if (replica.topology.timetable.sanitized(other) <= wanted.assignment.since) return std::nullopt;
   wanted.assignment.since = std::max(replica.cycle, other + 1);
   return wanted;

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/base/random.hpp"
 #include "core/unit/membership.hpp"
 #include "core/unit/step_log.hpp"
+#include "core/wire/endpoint.hpp"
 
 namespace tidal {
 
@@ -13,53 +13,44 @@ namespace tidal {
 
 // A clock that is not synchronized cannot tell which cycle's sample is due, so any frame will do.
 // It will also do once samples have ceased to come in time, or every cycle would take two wakes.
-Wake Replica::advance(LocalTime now) {
-  if (!is_assigned_ && learning_wakes_ == 0) {
-    if (clock_state_ != ClockState::cold) keep_time(now);
-    if (reporter_.announce_candidate(topology_, output_.outbox)) {
-      // Once this host has saved that it has left, a start may be forced without its disk. But a
-      // generation from after the move has given that move up, and this disk may have its orders.
-      DiskVersion saved = persister_.on_disk();
-      if (persister_.state().version.generation >= saved.assignment) saved.assignment = {};
-      output_.outbox.post(topology_.both_peers, Heartbeat{.saved = saved, .laws = build_.laws});
-    }
-    return {now + topology_.timetable.timing.cycle};
+void Replica::advance(const Moment& moment) {
+  keep_time(moment);
+  if (!is_active()) {
+    if (!std::exchange(has_served_, true)) offer_itself();
+    return;
   }
-  keep_time(now);
   const bool expects_sample = is_synchronized() && useless_frames_ < limits::watchdog_cycles;
   const bool is_due = has_sample() || clock_state_ == ClockState::cold ||
                       (has_heard_turbine_ && !expects_sample) ||
-                      clock_.estimate(now) >= topology_.timetable.start_of(cycle_, Slot::close);
-  if (is_due && !std::exchange(has_served_, true)) serve(now);
-  return next_wake();
+                      moment.time + lead() >= topology_.timetable.start_of(cycle_, Slot::close);
+  if (is_due && !std::exchange(has_served_, true)) serve(moment);
 }
 
-// Corrects the clock once a cycle.
-void Replica::keep_time(LocalTime now) {
-  const Timetable& timetable = topology_.timetable;
-  clock_.keep_above_floor(now);
-  if (const std::optional<Leap> leap = std::exchange(leap_, std::nullopt)) {
-    base_search_.on_leap(*leap);
-    clock_.leap(now, timetable, *leap);
-  }
-  if (timetable.cycle_at(clock_.estimate(now)) != cycle_) {
-    const ArrayTime before = clock_.estimate(now);
-    clock_.correct(now);
-    if (clock_state_ == ClockState::cold &&
-        clock_.estimate(now) - before > timetable.timing.clock_bound)
-      reporter_.on_cold_step();
-    cycle_ = timetable.cycle_at(clock_.estimate(now));
+void Replica::keep_time(const Moment& moment) {
+  const Cycle cycle = topology_.timetable.cycle_at(moment.time + lead());
+  if (std::exchange(cycle_, cycle) != cycle) {
     has_served_ = false;
     requests_.discard_stale(cycle_);
   }
   const bool was_synchronized = is_synchronized();
-  clock_state_ = clock_.state(now);
+  clock_state_ = moment.state;
   if (is_synchronized() != was_synchronized) {
     log_event(was_synchronized ? EventKind::unsynchronized : EventKind::synchronized);
   }
 }
 
-void Replica::serve(LocalTime now) {
+// All that a candidate does in a cycle.
+void Replica::offer_itself() {
+  if (!reporter_.announce_candidate(topology_, output_.outbox)) return;
+  // Once this host has saved that it has left, a start may be forced without its disk. But a
+  // generation from after the move has given that move up, and this disk may have its orders.
+  DiskVersion saved = persister_.on_disk();
+  if (persister_.state().version.generation >= saved.assignment) saved.assignment = {};
+  output_.outbox.post(topology_.both_peers, Heartbeat{.saved = saved, .laws = build_.laws});
+}
+
+void Replica::serve(const Moment& moment) {
+  const LocalTime now = moment.now;
   heard_.count_silence(cycle_);
   if (follower_.has_state()) laws().prepare(follower_.state().law.fingerprint);
   laws().prepare(persister_.state().configuration.law);  // a switch to it may still be waiting
@@ -86,11 +77,11 @@ void Replica::serve(LocalTime now) {
                            {.role = follower_.is_member() ? as_member : Role::joining,
                             .blocked_by = base_search_.blocked_by(replica, follower_),
                             .is_reintegrated = confirmed_.is_reintegrated() && is_deciding(),
-                            .clock_error = clock_.error_bound(now),
+                            .clock_error = moment.error_bound,
                             .asks_for_check = is_deciding() && run_checks_.awaits_a_gateway()},
                            output_.outbox);
   }
-  reporter_.send_time_frames(replica, output_.outbox);
+  Reporter::tell_own_monitor(replica, output_.outbox);
 }
 
 // See core/clock/reserved_cycles.hpp. An unsynchronized clock may have jumped, so it counts only
@@ -113,18 +104,14 @@ void Replica::find_base(LocalTime now) {
   const auto [assignment, leap] =
       base_search_.advance(outlook(now), follower_, confirmed_.last().membership.drain, output_);
   if (assignment) {
-    endpoint_.adopt(topology_.self.unit, *assignment);
+    links_.adopt(*assignment);
     follow_assignment();
   }
   if (!leap) return;
   persister_.reserve_cycles(leap->to, topology_.timetable.timing.cycle);
-  // A node that misses the message is soon alone in its time, and steps to the others. If all three
-  // miss it, this replica steps back, and tries again.
-  if (persister_.has_reserved(leap->to, topology_.timetable.timing.cycle)) {
-    leap_ = leap;
-    output_.outbox.post(topology_.both_peers, *leap);
+  // If the turbine misses the message, this replica asks again in the next cycle.
+  if (persister_.has_reserved(leap->to, topology_.timetable.timing.cycle))
     output_.outbox.post(topology_.turbine(), *leap);
-  }
 }
 
 void Replica::follow_log() {
@@ -147,8 +134,8 @@ void Replica::follow_log() {
   if (const auto& move = follower_.state().move; follower_.has_state() && move) {
     learner = Instance{{topology_.self.unit, move->replica}, move->host};
   }
-  if (learner == endpoint_.learner()) return;
-  endpoint_.set_learner(learner);
+  if (learner == links_.learner()) return;
+  links_.set_learner(learner);
   heard_.forget(learner_seat);
 }
 
@@ -181,7 +168,7 @@ bool Replica::step(const LogEntry& entry) {
   const bool may_join = is_assigned_ && !is_left_out_of(state.seated);
   const std::optional<Hash> foreseen =
       may_be_deputy() ? follower_.digest_after(entry, log, trial_room_) : std::nullopt;
-  if (!follower_.step(entry, self, may_join ? endpoint_.incarnation() : Incarnation{}, log))
+  if (!follower_.step(entry, self, may_join ? links_.incarnation() : Incarnation{}, log))
     return false;
   // A law that differs from call to call must still get to vote, or it would never be blamed.
   if (foreseen && *foreseen != follower_.machine().digest() && !follower_.has_just_replayed() &&
@@ -338,7 +325,7 @@ void Replica::give_checkpoint(const Outlook& replica) {
   for (std::uint64_t turn = cycle_.value; turn < cycle_.value + seats; ++turn) {
     const auto seat = static_cast<Seat>(turn % seats);
     const std::optional<Instance> to =
-        seat == learner_seat ? endpoint_.learner() : replica.instance_of(seat);
+        seat == learner_seat ? links_.learner() : replica.instance_of(seat);
     const std::optional<PartsWanted> wanted = heard_.take_fetch(seat);
     if (!wanted || !to) continue;
     return follower_.give(*wanted, heard_.from(seat).laws, replica, *to,
@@ -364,7 +351,7 @@ void Replica::send_heartbeats(const Outlook& replica) {
       .is_run_disputed = {is_deciding() && run_checks_.is_disputed()},
       .checked_run = run_checks_.run(),
       .run_cleared_by = run_checks_.cleared()};
-  if (endpoint_.learner()) output_.outbox.post_to_learner(heartbeat);
+  if (links_.learner()) output_.outbox.post_to_learner(heartbeat);
 
   const std::optional<ReplicaIndex> giver = follower_.choose_giver(replica);
   const ReplicaIndex in_turn = topology_.peers[cycle_.value % limits::heartbeat_period_cycles];
@@ -374,16 +361,6 @@ void Replica::send_heartbeats(const Outlook& replica) {
     heartbeat.fetch = peer == giver ? std::optional{follower_.next_wanted()} : std::nullopt;
     output_.outbox.post(NodeId{topology_.self.unit, peer}, heartbeat);
   }
-}
-
-Wake Replica::next_wake() const {
-  const Timetable& timetable = topology_.timetable;
-  const Cycle cycle = has_served_ ? cycle_ + 1 : cycle_;
-  Wake wake{clock_.when(timetable.start_of(cycle, Slot::vote))};
-  // A late wake may already have read that cycle's sample, and no other will come to wake it.
-  if (clock_state_ != ClockState::cold && sample_.cycle != cycle)
-    wake.latest = clock_.when(timetable.start_of(cycle, Slot::close));
-  return wake;
 }
 
 // A change to the entire array is confirmed by every unit in the same cycle. Replicas that share a
@@ -404,8 +381,7 @@ Outlook Replica::outlook(LocalTime now) const {
       is_assigned_ ? confirmed_.is_reintegrated() : confirmed_.has_caught_up(persister_.saved());
   const bool is_healthy =
       is_ready && is_synchronized() && is_deciding() && !persister_.is_failing();
-  return {topology_, build_, endpoint_, heard_,       persister_,
-          sample_,   now,    cycle_,    clock_state_, is_healthy};
+  return {topology_, build_, *endpoint_, links_, heard_, persister_, sample_, now, cycle_, clock_state_, is_healthy};
 }
 
 // A leader without new entries is still the leader, unless its peers are going on without it.
@@ -431,24 +407,23 @@ namespace {
 constexpr std::size_t most_log_entries =
     (limits::steps_per_wake + 1) * (limits::requests_per_cycle + 20);
 
+}  // namespace
+
 // The guess counts only when the entire array starts. It keeps array time from going back behind
 // anything on this disk, or any cycle that was confirmed, even if the turbine has lost its own
 // disk.
-ArrayTime first_guess(const Timetable& timetable, const ReplicaStart& start) {
-  const DiskState disk = start.disk.value_or(DiskState{});
+ArrayTime first_guess(const Timetable& timetable, const std::optional<DiskState>& found, LocalTime now) {
+  const DiskState disk = found.value_or(DiskState{});
   const SetpointState& saved = disk.setpoint_state;
   const Cycle latest = std::max(
       {saved.version.generation, saved.newest_start, saved.configuration.since, disk.ceiling});
-  const Duration uptime = std::max(start.now.time_since_epoch(), 0ns);
+  const Duration uptime = std::max(now.time_since_epoch(), 0ns);
   return std::max(timetable.start_of(timetable.sanitized(latest)) + uptime,
                   timetable.start_of(timetable.sanitized(disk.resumption)));
 }
 
-}  // namespace
-
-Replica::Replica(const NodeConfig& config, const ReplicaStart& start)
-    : endpoint_(config.self, start.incarnation, config.schedule, config.peers, config.address,
-                start.build.formats),
+Replica::Replica(const NodeConfig& config, const ReplicaStart& start, const Endpoint& endpoint)
+    : links_(config.self, config.self.unit, endpoint.incarnation(), config.peers),
       follower_({{start.laws, start.guard, start.hosted_laws},
                  config.timetable.timing.cycle,
                  config.ratings,
@@ -460,13 +435,14 @@ Replica::Replica(const NodeConfig& config, const ReplicaStart& start)
                      ? start.disk->setpoint_state
                      : SetpointState{.in_force = {at_birth(config.ratings, config.was_added)}},
                  start.disk ? start.disk->used_keys : UsedKeys{}),
+      endpoint_(&endpoint),
       laws_(start.laws),
       ratings_(config.ratings),
       build_(start.build),
       topology_(config),
       disk_turn_(start.disk_turn),
-      is_assigned_(config.initially_assigned),
-      clock_(config, start.now, first_guess(config.timetable, start), ArrayTime{}, start.sync) {
+      is_assigned_(config.initially_assigned) {
+  links_.reincarnate(start.life, endpoint);
   build_.laws = laws().fingerprints(start.first_law);
   if (may_be_deputy()) trial_room_.resize(follower_.machine().most_checkpoint_bytes());
   output_.log.reserve(most_log_entries);
@@ -474,16 +450,15 @@ Replica::Replica(const NodeConfig& config, const ReplicaStart& start)
   if (start.disk) {
     persister_.recall(*start.disk);
     if (outlook(start.now).is_scheduled(start.disk->assignment.hosts)) {
-      endpoint_.adopt(config.self.unit, start.disk->assignment);
+      links_.adopt(start.disk->assignment);
     }
   }
   follow_assignment();
 }
 
-// Gives up its membership as a restart would, but keeps its clock and the last confirmed setpoints.
+// Gives up its membership as a restart would, but keeps the last confirmed setpoints.
 void Replica::reincarnate() {
-  endpoint_.reincarnate(
-      Incarnation{Random{static_cast<std::uint64_t>(endpoint_.incarnation())}.next()});
+  links_.reincarnate(links_.life() + 1, *endpoint_);
   follower_.on_reincarnation();
   confirmed_.on_reincarnation();
 }
@@ -496,18 +471,16 @@ void Replica::on_laws_changed() {
   if (follower_.has_state() && contains(build_.laws, law) != had_law) reincarnate();
 }
 
-// Queued messages may be for peers that the new schedule lacks, so the shell sends them first.
 void Replica::relink(const NodeConfig& config) {
-  endpoint_.relink(config.peers);
-  clock_.relink(config.peers);
+  links_.relink(config.peers);
   topology_ = Topology{config};
   follow_assignment();
 }
 
-// Takes over the endpoint's view of which host runs each replica of the unit.
+// Takes over its links' view of which host runs each replica of the unit.
 void Replica::follow_assignment() {
   const Assignment before = assignment();
-  const Assignment after = endpoint_.assignment(topology_.self.unit);
+  const Assignment after = links_.assignment();
   persister_.persist(after);
   if (after != before) base_search_.on_new_assignment();
   for (const ReplicaIndex peer : topology_.peers) {
@@ -524,32 +497,23 @@ void Replica::follow_assignment() {
 }
 
 void Replica::add_to(WorkingSet& pages) const {
-  endpoint_.add_to(pages);
   follower_.add_to(pages);
   pages.add(output_.log.data(), 2);
   output_.outbox.add_to(pages);
 }
 
-// ---- Detecting and injecting corruption ----
-
-// Each region is as likely as any other, so that the small ones are hit too.
-void Replica::flip_state_bit(std::size_t bit, bool anywhere) {
-  const Regions all = regions();
-  const Region region = anywhere ? all[bit % all.size()] : follower_.law_memory();
-  const std::size_t offset = anywhere ? bit / all.size() : bit;
-  if (!region.empty()) region[offset / 8 % region.size()] ^= std::byte{1} << (offset % 8);
-}
+// ---- Detecting corruption ----
 
 // Leaves out buffers that are not in use, and what is only shown to people.
 Regions Replica::regions() {
   Regions regions;
-  add_region(regions, laws_, clock_);
+  add_region(regions, endpoint_, votes_twice_);
   follower_.add_regions(regions);
   base_search_.add_regions(regions);
   persister_.add_regions(regions);
   reporter_.add_regions(regions);
   requests_.add_regions(regions);
-  endpoint_.add_regions(regions);
+  links_.add_regions(regions);
   return regions;
 }
 

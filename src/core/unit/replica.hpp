@@ -1,6 +1,6 @@
-// One of a turbine's three controllers, which together are its *unit*. The *array* is the farm of
-// all units, and operators reach them through *gateways*. A replica does nothing by itself: a
-// *shell*, real or simulated, wakes it and does its I/O. docs/glossary.md has the other terms.
+// One of a turbine's three replicas, which together are its *unit*. The *array* is the farm of
+// all units, and operators reach them through *gateways*. A replica has no clock and no links of its
+// own: its group's Controller hands it rows and the time. docs/glossary.md has the other terms.
 //
 // It wakes once in each cycle, whatever has failed, and does the same each time:
 //
@@ -8,9 +8,10 @@
 //   2. It sends the turbine its vote, with a note of the orders that are waiting.
 //   3. It answers gateways, and sends its heartbeats and reports.
 //
-// `receive` only hands each frame to the part that it is for. Start reading at `serve`.
+// `receive` only hands each message to the part that it is for. Start reading at `serve`.
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -26,55 +27,57 @@
 namespace tidal {
 
 struct ReplicaStart {
-  Incarnation incarnation{};      // random, never zero
+  std::uint64_t life = 0;         // above that of any earlier replica of this unit in the process
   std::optional<DiskState> disk;  // if the disk holds a valid state
   LocalTime now;
   Laws laws;  // they outlive the replica, as do the hosted ones
   Guard guard = unguarded;
   std::span<const HostedLaw> hosted_laws;
   Hash first_law{};  // of a unit that has never run; by default the first of `laws`
-  Sync sync = Sync::on;
   std::uint8_t disk_turn = 0;  // see Replica::awaits_disk_turn
   Build build;
   bool holds_for_locks = true;  // see seal.hpp. False only in a rig that has no gateway
 };
 
+// For the clock of a node that starts with this disk.
+ArrayTime first_guess(const Timetable& timetable, const std::optional<DiskState>& found,
+                      LocalTime now);
+
+using Voters = std::bitset<replicas_per_unit>;
+
 class Replica {
  public:
-  Replica(const NodeConfig& config, const ReplicaStart& start);
+  // The endpoint is that of its node, and outlives it.
+  Replica(const NodeConfig& config, const ReplicaStart& start, const Endpoint& endpoint);
 
-  // See core/clock/node.hpp.
-  void receive(Bytes bytes, LocalTime arrived, SilentNetworks silent = 0);
-  Wake advance(LocalTime now);
-  std::optional<Datagram> transmit(LocalTime now);
+  // Returns the peers that, as a sample shows, voted in the cycle before it.
+  Voters receive(Row& row, const Arrival& arrival, SilentNetworks silent, NodeLinks& node);
+  void advance(const Moment& moment);
+  // Hands over what `advance` and `answer_with_save` have to send.
+  void post(NodeLinks& node, const Moment& moment);
   [[nodiscard]] std::span<const ReplicaLogEntry> log_entries() const { return output_.log; }
   void clear_log_entries() { output_.log.clear(); }
-  [[nodiscard]] const ArrayClock& clock() const { return clock_; }
-  [[nodiscard]] const Traffic& traffic() const { return endpoint_.traffic(); }
   void relink(const NodeConfig& config);
   // Call between wakes, after changing the fingerprints of the hosted laws.
   void on_laws_changed();
   void set_losing_records(bool losing) { reporter_.set_losing_records(losing); }
   void set_lane_load(LaneLoad load) { reporter_.set_lane_load(load); }
 
-  // After each `advance` the shell asks for a state to save, copies it, and writes it on another
-  // thread. It is given no other until it has called `save_finished`, which can wait for a wake.
+  // After `advance` its controller asks for a state to save. It is given no other until it has
+  // called `save_finished`.
   const DiskState* next_save() {
     return awaits_disk_turn() ? nullptr : persister_.next_save(cycle_);
   }
   void save_finished(bool synced);
-  // Call after `next_save` has returned a state, to answer gateways a cycle sooner. `transmit` then
-  // also gives frames that are marked `after_save`. The shell sends those, in their order, as soon
+  // Call after `next_save` has returned a state, to answer gateways a cycle sooner. `post` then
+  // also gives rows that are marked `after_save`. The shell sends those, in their order, as soon
   // as that state is synced, and never otherwise.
   void answer_with_save();
 
   // All that the protocol remembers between wakes. If it has changed while the replica
-  // slept, memory is corrupt, and the shell must start a new replica from the disk.
+  // slept, memory is corrupt, and its controller must build a new replica.
   [[nodiscard]] Regions regions();
-  [[nodiscard]] Hash checksum() { return checksum_of(regions()); }
-  // For fault injection. The bit is in the law's memory or, if `anywhere`, in anything that the
-  // checksum covers.
-  void flip_state_bit(std::size_t bit, bool anywhere);
+  [[nodiscard]] Region law_memory() { return follower_.law_memory(); }  // for fault injection
 
   // What every wake uses, besides this object.
   void add_to(WorkingSet& pages) const;
@@ -84,6 +87,11 @@ class Replica {
   [[nodiscard]] const Assignment& assignment() const { return persister_.assignment(); }
   [[nodiscard]] Format format() const { return persister_.state().configuration.format; }
   [[nodiscard]] bool is_assigned() const { return is_assigned_; }
+  [[nodiscard]] bool is_active() const { return is_assigned_ || learning_wakes_ > 0; }
+  [[nodiscard]] bool has_served() const { return has_served_; }  // in this cycle
+  [[nodiscard]] bool has_next_sample() const { return sample_.cycle == cycle_ + 1; }
+  [[nodiscard]] Duration lead() const { return links_.lead(); }
+  [[nodiscard]] Incarnation incarnation() const { return links_.incarnation(); }
   [[nodiscard]] const BranchCounts& branches() const { return output_.branches; }
 
  private:
@@ -91,8 +99,9 @@ class Replica {
   static constexpr int learning_wakes = 30;
 
   // ---- The cycle, in order; replica.cpp ----
-  void keep_time(LocalTime now);
-  void serve(LocalTime now);
+  void keep_time(const Moment& moment);
+  void offer_itself();
+  void serve(const Moment& moment);
   void reserve_cycles();
   void find_base(LocalTime now);
   void follow_log();
@@ -105,11 +114,11 @@ class Replica {
   [[nodiscard]] bool may_answer() const;
   void give_checkpoint(const Outlook& replica);
   void send_heartbeats(const Outlook& replica);
-  [[nodiscard]] Wake next_wake() const;
   [[nodiscard]] bool awaits_disk_turn() const;
 
-  // ---- Frames; replica_frames.cpp ----
-  void on_turbine_frame(const Delivery& frame, LocalTime arrived);
+  // ---- Rows; replica_frames.cpp ----
+  void follow_lead(const Row& row);
+  Voters on_turbine_frame(const Delivery& frame, ArrayTime arrived);
   void on_peer_frame(const Delivery& frame, Cycle now, LocalTime arrived);
   void on_gateway_frame(const Delivery& frame, Cycle now, LocalTime arrived);
   void on_drain_order(const DrainOrder& order, const Delivery& frame, Cycle now);
@@ -132,14 +141,15 @@ class Replica {
   }
   void log_event(EventKind kind);
 
-  Endpoint endpoint_;
+  UnitLinks links_;
   Follower follower_;
   BaseSearch base_search_;
   RequestQueue requests_;
   SetpointPersister persister_;
   Reporter reporter_;
 
-  // From here to `clock_` is one region of the checksum.
+  // From here to `votes_twice_` is one region of the checksum.
+  const Endpoint* endpoint_;
   Laws laws_;
   Ratings ratings_;
   Build build_;
@@ -153,7 +163,6 @@ class Replica {
   Cycle cycle_;
   Cycle stop_requested_in_;
   ClockState clock_state_ = ClockState::cold;  // as of this wake
-  std::optional<Leap> leap_;                   // that the clock has yet to take
   std::uint8_t disk_turn_;
   int learning_wakes_ = 0;   // left
   int useless_frames_ = 0;   // the turbine's latest in a row, which brought no sample in time
@@ -164,12 +173,9 @@ class Replica {
   bool has_heard_turbine_ = false;
   bool has_lost_frames_ = false;
   bool votes_twice_ = false;
-  ArrayClock clock_;
 
   ReplicaOutput output_;
   std::vector<std::byte> trial_room_;  // for StateMachine::digest_after
 };
-
-static_assert(Node<Replica>);
 
 }  // namespace tidal

@@ -1,7 +1,8 @@
-// How frames reach the parts of a Replica, and how its messages become frames.
+// How rows reach the parts of a Replica, and how its messages become rows.
 #include <algorithm>
 
 #include "core/base/overloaded.hpp"
+#include "core/link/node_links.hpp"
 #include "core/unit/replica.hpp"
 #include "core/unit/setpoint_state.hpp"
 
@@ -43,76 +44,89 @@ Testimony dated(Testimony testimony, Cycle sent) {
 
 }  // namespace
 
-void Replica::receive(Bytes bytes, LocalTime arrived, SilentNetworks silent) {
+Voters Replica::receive(Row& row, const Arrival& arrival, SilentNetworks silent, NodeLinks& node) {
   // While a unit runs, only its own state says who its replicas are (reconfiguration.hpp).
   constexpr std::int64_t recent_cycles = 10;
   const bool defends = follower_.is_member() && is_deciding(recent_cycles);
-  endpoint_.defend_assignment(
+  links_.defend_assignment(
       defends ? std::optional{follower_.state().configuration().assignment.since} : std::nullopt);
-  const Delivery* frame = endpoint_.open(bytes, arrived);
-  if (endpoint_.assignment(topology_.self.unit) != assignment()) follow_assignment();
-  if (frame == nullptr) return;
+  const bool is_admitted = links_.admit(row, arrival.at, node);
+  if (links_.assignment() != assignment()) follow_assignment();
+  if (!is_admitted) return {};
 
-  if (frame->is_from_learner) {
-    const auto* heartbeat = std::get_if<Heartbeat>(&frame->message);
+  const Delivery& frame = row.delivery;
+  if (frame.is_from_learner) {
+    const auto* heartbeat = std::get_if<Heartbeat>(&frame.message);
     if (heartbeat != nullptr) heard_.on_heartbeat(learner_seat, *heartbeat);
-    return;
+    return {};
   }
-  if (!is_assigned_ && std::holds_alternative<SampleFrame>(frame->message))
+  if (!is_assigned_ && std::holds_alternative<SampleFrame>(frame.message))
     learning_wakes_ = learning_wakes;
-  if (!is_assigned_ && learning_wakes_ == 0) return;
+  if (!is_active()) return {};
 
-  clock_.observe(*frame, arrived);
-  if (frame->from.unit == topology_.self.unit)
-    reporter_.on_frame_from_unit(frame->from.index, silent);
-  const Cycle now = topology_.timetable.cycle_at(clock_.estimate(arrived));
-  if (is_outdated(*frame, topology_.timetable)) return;
-  if (frame->from.is_gateway()) {
-    on_gateway_frame(*frame, now, arrived);
-  } else if (frame->from.is_turbine()) {
-    on_turbine_frame(*frame, arrived);
-  } else if (frame->from.is_replica() && frame->from.unit == topology_.self.unit) {
-    on_peer_frame(*frame, now, arrived);
+  if (frame.from.is_in_unit()) {
+    reporter_.on_frame_from_unit(frame.from.index, silent);
+    follow_lead(row);
   }
+  const ArrayTime arrived = arrival.time + lead();
+  if (frame.from.is_turbine()) return on_turbine_frame(frame, arrived);
+  if (is_outdated(frame, topology_.timetable)) return {};
+  const Cycle now = topology_.timetable.cycle_at(arrived);
+  if (frame.from.is_gateway()) on_gateway_frame(frame, now, arrival.at);
+  if (frame.from.is_replica()) on_peer_frame(frame, now, arrival.at);
+  return {};
 }
 
-void Replica::on_turbine_frame(const Delivery& frame, LocalTime arrived) {
+// A turbine that samples sets the unit's lead. One that is still waiting may have lost it, and so
+// may a peer that has restarted. The greatest lead then counts, so that cycles never go back.
+void Replica::follow_lead(const Row& row) {
+  const Delivery& frame = row.delivery;
+  const bool is_sample = std::holds_alternative<SampleFrame>(frame.message);
+  const bool may_raise = frame.from.is_turbine() || is_turbine_waiting_;
+  if (frame.overtaken || row.head.lead == lead()) return;
+  if (!(is_sample && frame.from.is_turbine()) && !(may_raise && row.head.lead > lead())) return;
+  const std::int64_t cycles = (row.head.lead - lead()) / topology_.timetable.timing.cycle;
+  if (cycles > 0) base_search_.on_leap({cycle_, cycle_ + cycles});
+  links_.set_lead(row.head.lead);
+}
+
+Voters Replica::on_turbine_frame(const Delivery& frame, ArrayTime arrived) {
   has_heard_turbine_ = true;
   // Until a turbine samples, its clock may step, and its frames then overtake each other.
   has_lost_frames_ |= frame.follows_gap && !is_turbine_waiting_;
   if (const auto* values = std::get_if<SignalValues>(&frame.message)) {
-    return reporter_.on_recorded(*values);
+    reporter_.on_recorded(*values);
+    return {};
   }
   if (const auto* backlog = std::get_if<Backlog>(&frame.message)) follower_.on_backlog(*backlog);
   const auto* sampled = std::get_if<SampleFrame>(&frame.message);
   if (!std::holds_alternative<Backlog>(frame.message) && !frame.overtaken) {
     const Timetable& timetable = topology_.timetable;
     const Cycle cycle = sampled != nullptr ? timetable.sanitized(sampled->sample.cycle) : Cycle{};
-    const bool is_in_time = clock_.estimate(arrived) < timetable.start_of(cycle, Slot::close);
+    const bool is_in_time = arrived < timetable.start_of(cycle, Slot::close);
     useless_frames_ = is_in_time ? 0 : std::min<int>(useless_frames_ + 1, limits::watchdog_cycles);
   }
   if (std::holds_alternative<TimeOnly>(frame.message)) is_turbine_waiting_ = true;
-  if (sampled == nullptr) return;
+  if (sampled == nullptr) return {};
   is_turbine_waiting_ = false;
 
   // A link never goes back to an earlier incarnation, but frames of one can overtake each other.
   const LogRun known = follower_.run();
-  if (sampled->run.turbine == known.turbine && sampled->run.number < known.number) return;
+  if (sampled->run.turbine == known.turbine && sampled->run.number < known.number) return {};
   if (sampled->run != known) base_search_.on_new_run(sampled->run);
   follower_.on_sample(*sampled);
-  if (sampled->run == known && sampled->sample.cycle <= sample_.cycle) return;
+  if (sampled->run == known && sampled->sample.cycle <= sample_.cycle) return {};
 
   const bool follows_last = sampled->sample.cycle == sample_.cycle + 1;
   sample_ = sampled->sample;
   base_search_.on_sample(*sampled, persister_.state().turbine_run.id);
   votes_twice_ = sampled->is_lossy;
   reporter_.on_sample(*sampled, frame.formats.newest);
-  // A peer that voted in the last cycle was synchronized then, or it would have been silent.
+  Voters voters;
   for (const ReplicaIndex peer : topology_.peers) {
-    if (!follows_last || sampled->poll.turnout[peer].conduct == Conduct::abstained) continue;
-    clock_.assume_synchronized({topology_.self.unit, peer},
-                               arrived - topology_.timetable.timing.cycle);
+    voters[peer] = follows_last && sampled->poll.turnout[peer].conduct != Conduct::abstained;
   }
+  return voters;
 }
 
 void Replica::on_peer_frame(const Delivery& frame, Cycle now, LocalTime arrived) {
@@ -136,15 +150,12 @@ void Replica::on_peer_frame(const Delivery& frame, Cycle now, LocalTime arrived)
           persister_.note_use(heartbeat.last_key_use);
       },
       [&](const CheckpointPart& part) {
-        if (follower_.on_part(part, endpoint_, replica.instance_of(from)))
+        if (follower_.on_part(part, replica, replica.instance_of(from)))
           output_.count(Branch::fetched_checkpoint);
       },
       [&](const DiskReport& report) { base_search_.on_report(from, report); },
       [&](const MemberReport& report) { base_search_.on_report(from, report); },
       [&](const BaseOffer& offer) { base_search_.on_offer(from, offer, replica); },
-      [&](const Leap& leap) {
-        if (leap.applies_in(now) && !follower_.base()) leap_ = leap;
-      },
       [&](const ForwardedRequest& each) {
         requests_.receive(each.request, frame.from, now, each.checked_through);
       },
@@ -207,15 +218,6 @@ bool needs_synchronized_clock(const Message& message) {
          !std::holds_alternative<MissingReplicas>(message);
 }
 
-// No command, order or answer waits for these. Peers read them only in their next wake anyway.
-bool is_routine(const Message& message) {
-  if (const auto* vote = std::get_if<Vote>(&message)) return !vote->ballot && !vote->base;
-  return std::holds_alternative<Heartbeat>(message) || std::holds_alternative<TimeOnly>(message) ||
-         std::holds_alternative<Report>(message) || std::holds_alternative<DiskReport>(message) ||
-         std::holds_alternative<MemberReport>(message) ||
-         std::holds_alternative<BaseOffer>(message);
-}
-
 // The oldest format in which a message may go to another replica of the unit. A state that is not
 // yet confirmed may be a format ahead, and must arrive with all its fields.
 Format least_format(const Message& message, Format confirmed) {
@@ -227,41 +229,37 @@ Format least_format(const Message& message, Format confirmed) {
 
 }  // namespace
 
-std::optional<Datagram> Replica::transmit(LocalTime now) {
-  const Stamp stamp = clock_.stamp(now);
-  // Without stations most frames have a destination each, so waiting would gain little.
-  const auto routine_wait_to = [this](HostId host) {
-    const bool is_worth_it = topology_.has_stations && host != topology_.host;
-    return is_worth_it ? 4 * topology_.timetable.timing.slot : 0ns;
-  };
-  const Cycle sent_in = topology_.timetable.cycle_at(stamp.time);
-  Stamp for_turbine = stamp;
-  if (is_turbine_waiting_ && persister_.state().version != Version{} &&
-      !persister_.has_reserved(sent_in, topology_.timetable.timing.cycle))
-    for_turbine.state = ClockState::cold;
-  while (Outbox::Queued* entry = output_.outbox.next()) {
-    const NodeId to = entry->to.front();
-    entry->to.pop_front();
-    const Message& message = entry->message;
-    if (stamp.state != ClockState::synchronized && needs_synchronized_clock(message)) {
+void Replica::post(NodeLinks& node, const Moment& moment) {
+  const Timetable& timetable = topology_.timetable;
+  const RowHead head = links_.head();
+  RowHead for_turbine = head;
+  for_turbine.is_unreserved = is_turbine_waiting_ && persister_.state().version != Version{} &&
+                              !persister_.has_reserved(cycle_, timetable.timing.cycle);
+  for (const Outbox::Queued& entry : output_.outbox.all()) {
+    const Message& message = entry.message;
+    Posting posting{.twice = votes_twice_ && std::holds_alternative<Vote>(message),
+                    .after_save = entry.after_save,
+                    .needs_synchronized_clock = needs_synchronized_clock(message)};
+    if (posting.needs_synchronized_clock && !is_synchronized()) {
       output_.count(Branch::withheld_unsynchronized);
       continue;
     }
     // A gateway dates a report by its frame. One that a pause has held back would look current.
-    if (std::holds_alternative<Report>(message) && sent_in > cycle_ + 2) continue;
-    if (entry->is_for_learner) return endpoint_.seal_for_learner(message, now, stamp, format());
-    const bool is_for_peer = to.is_replica() && to.unit == topology_.self.unit;
-    Datagram datagram =
-        endpoint_.seal(to, message, now, to.is_turbine() ? for_turbine : stamp,
-                       is_for_peer ? std::optional{least_format(message, format())} : std::nullopt);
-    datagram.after_save = entry->after_save;
-    datagram.twice = votes_twice_ && std::holds_alternative<Vote>(message);
-    if (is_routine(message)) datagram.may_wait = routine_wait_to(datagram.host);
-    return datagram;
+    if (std::holds_alternative<Report>(message))
+      posting.not_after = moment.now + (timetable.start_of(cycle_ + 3) - moment.time - lead());
+
+    // The recipients of one message are all of one kind.
+    const NodeId first = entry.to.front();
+    if (first.is_replica()) posting.unit_format = least_format(message, format());
+    Bounded<Instance, Recipients::capacity> nodes;
+    if (!entry.is_for_learner) {
+      for (const NodeId to : entry.to) nodes.push_back(links_.node_of(to));
+    } else if (const std::optional<Instance>& learner = links_.learner()) {
+      nodes.push_back(links_.node_of(*learner));
+    }
+    node.post(nodes, links_.unit(), first.is_turbine() ? for_turbine : head, message, posting);
   }
-  std::optional<Datagram> challenge = endpoint_.next_challenge(now, for_turbine);
-  if (challenge) challenge->may_wait = routine_wait_to(challenge->host);
-  return challenge;
+  output_.outbox.clear();
 }
 
 }  // namespace tidal

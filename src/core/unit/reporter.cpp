@@ -8,12 +8,8 @@
 namespace tidal {
 namespace {
 
-// The cycle, offset by phase and replica, so that no gateway gets all its reports in one cycle.
-// Replicas that wake together send together, and so share datagrams.
 std::uint64_t staggered_cycle(const Outlook& replica) {
-  const Timetable& timetable = replica.topology.timetable;
-  const auto phase = static_cast<std::uint64_t>(10 * timetable.phase / timetable.timing.cycle);
-  return replica.cycle.value + phase + std::uint64_t{3} * replica.index();
+  return staggered(replica.cycle, replica.topology.timetable, replica.index());
 }
 
 bool is_on_spare(const Topology& topology) { return topology.is_spare(topology.host); }
@@ -42,6 +38,11 @@ void report_missing_replicas(const Outlook& replica, const Drain& drain, Outbox&
 
 }  // namespace
 
+std::uint64_t staggered(Cycle cycle, const Timetable& timetable, ReplicaIndex index) {
+  const auto phase = static_cast<std::uint64_t>(10 * timetable.phase / timetable.timing.cycle);
+  return cycle.value + phase + std::uint64_t{3} * index;
+}
+
 void Reporter::on_sample(const SampleFrame& frame, Format turbine_format) {
   turbine_format_ = turbine_format;
   if (frame.recorded && !black_box_entries_.full()) black_box_entries_.push_back(*frame.recorded);
@@ -60,13 +61,12 @@ bool Reporter::is_report_due(const Outlook& replica) {
 }
 
 void post_report(const Recipients& to, const Report& report, Outbox& outbox) {
-  constexpr std::size_t room_bytes = limits::frame_bytes - envelope_bytes - 1;
   constexpr std::size_t entries_that_fit = 7;
   constexpr std::size_t other_entries = decltype(report.recorded)::capacity - entries_that_fit;
   static_assert(max_encoded_bytes<Report>() - other_entries * max_encoded_bytes<BlackBoxEntry>() <=
-                room_bytes);
+                message_bytes);
   if (report.recorded.size() <= entries_that_fit ||
-      Encoded{report, rehearsal_format}.bytes().size() <= room_bytes) {
+      Encoded{report, rehearsal_format}.bytes().size() <= message_bytes) {
     return outbox.post(to, report);
   }
   Report part = report;
@@ -128,18 +128,12 @@ void Reporter::send_reports(const Outlook& replica, const DecidedSummary& decide
   report_missing_replicas(replica, decided.membership.drain, outbox);
 }
 
-void Reporter::send_time_frames(const Outlook& replica, Outbox& outbox) {
-  // A spare's monitor ends candidates that it no longer needs. Every frame's header shows the
+void Reporter::tell_own_monitor(const Outlook& replica, Outbox& outbox) {
+  // A spare's monitor ends candidates that it no longer needs. Every row's head shows the
   // assignment, so this one tells it that the replica is assigned here, before it is admitted.
   const Topology& topology = replica.topology;
   if (is_on_spare(topology) && !replica.is_healthy && !is_report_due(replica)) {
     outbox.post(NodeId::monitor(topology.host), TimeOnly{});
-  }
-  // Cold clocks have only a few dozen cycles in which to come together.
-  const int period = replica.clock_state == ClockState::cold ? 3 : limits::distant_period_cycles;
-  if (early_time_frames_ > 0 || staggered_cycle(replica) % period == 1) {
-    early_time_frames_ = std::max(early_time_frames_ - 1, 0);
-    outbox.post(topology.distant_peers, TimeOnly{});
   }
 }
 

@@ -1,5 +1,5 @@
-// The frames that a replica sends outside its unit, each on a fixed period: reports to gateways and
-// spare hosts, and time frames to the replicas of other units whose clocks it is compared with.
+// The messages that a replica sends outside its unit, each on a fixed period: reports to gateways and
+// spare hosts.
 #pragma once
 
 #include <cstdint>
@@ -8,6 +8,10 @@
 #include "core/unit/outlook.hpp"
 
 namespace tidal {
+
+// The cycle, offset by phase and replica, so that no gateway gets all its reports in one cycle.
+// Replicas that wake together send together, and so share datagrams.
+std::uint64_t staggered(Cycle cycle, const Timetable& timetable, ReplicaIndex index);
 
 // As two reports, if its black box entries would make one too long for a frame.
 void post_report(const Recipients& to, const Report& report, Outbox& outbox);
@@ -35,9 +39,7 @@ class Reporter {
   [[nodiscard]] static bool is_report_due(const Outlook& replica);
   void send_reports(const Outlook& replica, const DecidedSummary& decided, const Standing& standing,
                     Outbox& outbox);
-  void send_time_frames(const Outlook& replica, Outbox& outbox);
-  // At start-up the latest clock spreads from peer to peer, and must not wait for the next period.
-  void on_cold_step() { early_time_frames_ = std::max(early_time_frames_, 1); }
+  static void tell_own_monitor(const Outlook& replica, Outbox& outbox);
 
   // ---- Once a cycle instead, while the replica is not assigned to this host ----
   // Returns whether its peers are due a heartbeat.
@@ -47,7 +49,6 @@ class Reporter {
 
  private:
   std::uint32_t candidate_cycles_ = 0;
-  int early_time_frames_ = 3;  // still to send. The first are answered only with challenges
   Format turbine_format_ = 0;
   bool losing_records_ = false;
   bool has_signals_ = false;  // since the last report

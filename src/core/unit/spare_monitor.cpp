@@ -42,33 +42,44 @@ MonitorNodeConfig monitor_node_config_of(HostId spare, const Schedule& schedule,
 
 SpareMonitor::SpareMonitor(const MonitorNodeConfig& config, Incarnation incarnation,
                            std::span<const NodeId> on_disk, LocalTime now, Formats formats)
-    : endpoint_(NodeId::monitor(config.host), incarnation, config.schedule, {}, {}, formats),
-      unheard_(on_disk.begin(), on_disk.end()),
+    : links_(NodeId::monitor(config.host), incarnation, config.schedule, config.cycle_length,
+             config.peers, formats),
       wide_outage_seen_(now) {
   relink(config);
-  for (const NodeId replica : on_disk) candidates_[replica] = now + candidacy;
+  for (const auto& [unit, group] : groups_) {
+    for (const NodeId controller : on_disk) {
+      if (controller.unit != group.first) continue;
+      unheard_.insert({unit, controller.index});
+      candidates_[{unit, controller.index}] = now + candidacy;
+    }
+  }
 }
 
 void SpareMonitor::relink(const MonitorNodeConfig& config) {
   config_ = config;
-  endpoint_.relink(config.peers);
+  links_.relink(config.peers);
   initial_instances_.clear();
   planned_hosts_.clear();
+  groups_.clear();
   gateways_.clear();
-  heartbeats_.clear();
   for (const Peer& peer : config.peers) {
     if (peer.id.is_gateway()) gateways_.push_back(peer.instance());
-    if (peer.id.is_replica()) planned_hosts_.try_emplace(peer.id, peer.host);  // it is listed first
-    if (peer.id.is_replica() && peer.initially_assigned)
-      initial_instances_.push_back(peer.instance());
+    if (!peer.id.is_replica()) continue;
+    for (const TurbineId unit : peer.group.units()) {
+      const NodeId replica{unit, peer.id.index};
+      groups_[unit] = peer.group;
+      planned_hosts_.try_emplace(replica, peer.host);  // it is listed first
+      if (peer.initially_assigned) initial_instances_.push_back({replica, peer.host});
+    }
   }
+  std::ranges::sort(initial_instances_);
 }
 
 void SpareMonitor::receive(Bytes bytes, LocalTime arrived) {
-  const Delivery* frame = endpoint_.open(bytes, arrived);
-  if (frame == nullptr || frame->overtaken) return;
-  if (const auto* missing = std::get_if<MissingReplicas>(&frame->message)) {
-    reports_[frame->from] = {*missing, arrived};
+  links_.open(bytes, arrived);
+  while (const Delivery* frame = links_.next()) {
+    const auto* missing = std::get_if<MissingReplicas>(&frame->message);
+    if (missing != nullptr && !frame->overtaken) reports_[frame->from] = {*missing, arrived};
   }
 }
 
@@ -78,7 +89,7 @@ LocalTime SpareMonitor::advance(LocalTime now) {
   });
   // A replica that has not been heard yet may have a disk which says that it is assigned here.
   std::erase_if(unheard_, [&](NodeId replica) {
-    return endpoint_.last_heard({replica, config_.host});
+    return links_.last_heard({replica, config_.host});
   });
   std::erase_if(candidates_, [&](const auto& each) {
     return each.second < now && !unheard_.contains(each.first);
@@ -95,34 +106,33 @@ LocalTime SpareMonitor::advance(LocalTime now) {
   }
 
   replicas_.clear();
+  controllers_.clear();
   for (const Instance& each : initial_instances_) {
     const NodeId replica = each.node;
     if (host_of(replica) != config_.host && !candidates_.contains(replica)) continue;
     // A unit has only one port here, so only one of its replicas can run. One that is assigned
     // wins.
-    const UnitHosts& assigned = endpoint_.assignment(replica.unit).hosts;
+    const UnitHosts& assigned = links_.assignment(replica.unit).hosts;
     const bool is_assigned_another =
         assigned[replica.index] != config_.host && std::ranges::count(assigned, config_.host) > 0;
     const bool runs_another = !replicas_.empty() && replicas_.rbegin()->unit == replica.unit;
     if (is_assigned_another || runs_another) continue;
     replicas_.insert(replica);
+    controllers_.insert(groups_.at(replica.unit).node_of(replica));
   }
   if (replicas_.empty()) replacing_.reset();
-  heartbeats_ = gateways_;
+  for (const Instance gateway : gateways_) {
+    links_.post(gateway.node, report_ ? Message{*report_} : Message{TimeOnly{}});
+  }
   return now + period_cycles * config_.cycle_length;
 }
 
 std::optional<Datagram> SpareMonitor::transmit(LocalTime now) {
-  if (auto challenge = endpoint_.next_challenge(now)) return challenge;
-  if (heartbeats_.empty()) return std::nullopt;
-  const Instance gateway = heartbeats_.back();
-  heartbeats_.pop_back();
-  if (report_) return endpoint_.seal(gateway.node, *report_, now);
-  return endpoint_.seal(gateway.node, TimeOnly{}, now);
+  return links_.transmit(now);
 }
 
 HostId SpareMonitor::host_of(NodeId replica) const {
-  return endpoint_.assignment(replica.unit).hosts[replica.index];
+  return links_.assignment(replica.unit).hosts[replica.index];
 }
 
 HostId SpareMonitor::zone_of(HostId host) const {
@@ -131,7 +141,7 @@ HostId SpareMonitor::zone_of(HostId host) const {
 
 // Whether the spare is in the zone of one of the unit's other replicas.
 bool SpareMonitor::is_in_used_zone(HostId spare, NodeId replica) const {
-  return std::ranges::any_of(endpoint_.assignment(replica.unit).hosts, [&](HostId host) {
+  return std::ranges::any_of(links_.assignment(replica.unit).hosts, [&](HostId host) {
     return host != host_of(replica) && host != spare && zone_of(host) == zone_of(spare);
   });
 }

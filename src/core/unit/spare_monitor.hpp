@@ -15,7 +15,7 @@
 #include <set>
 #include <vector>
 
-#include "core/wire/endpoint.hpp"
+#include "core/link/array_links.hpp"
 
 namespace tidal {
 
@@ -34,8 +34,8 @@ MonitorNodeConfig monitor_node_config_of(HostId spare, const Schedule& schedule,
 
 class SpareMonitor {
  public:
-  // `on_disk` are the replicas that this host ran before a restart. They run again until they learn
-  // that they are assigned elsewhere.
+  // `on_disk` are the controllers that this host ran before a restart. They run again until they
+  // learn that all their replicas are assigned elsewhere.
   SpareMonitor(const MonitorNodeConfig& config, Incarnation incarnation,
                std::span<const NodeId> on_disk, LocalTime now, Formats formats = {});
 
@@ -47,8 +47,9 @@ class SpareMonitor {
   // What its heartbeats say from now on.
   void set_report(const SpareReport& report) { report_ = report; }
 
-  // Those that are assigned to this host, and those for which it is a candidate.
-  [[nodiscard]] const std::set<NodeId>& replicas() const { return replicas_; }
+  // The controllers to run: those with a replica that is assigned to this host, or for which it is
+  // a candidate.
+  [[nodiscard]] const std::set<NodeId>& replicas() const { return controllers_; }
 
  private:
   struct Received {
@@ -92,12 +93,11 @@ class SpareMonitor {
                                              LocalTime now) const;
 
   MonitorNodeConfig config_;
-  Endpoint endpoint_;
+  ArrayLinks links_;
   std::vector<Instance> initial_instances_;  // each replica on the host that first had it
   std::map<NodeId, HostId> planned_hosts_;
   std::optional<SpareReport> report_;
   std::vector<Instance> gateways_;
-  std::vector<Instance> heartbeats_;        // the gateways that are due one
   std::map<NodeId, Received> reports_;      // by sender, and only fresh ones
   std::map<NodeId, LocalTime> candidates_;  // until when
   std::set<NodeId> unheard_;                // of those on disk
@@ -107,6 +107,8 @@ class SpareMonitor {
   std::map<HostId, LocalTime> chosen_at_;      // when it last began to offer itself for each
   std::optional<HostId> replacing_;  // the last that it has chosen, while it runs any replica
   std::set<NodeId> replicas_;
+  std::set<NodeId> controllers_;
+  std::map<TurbineId, Group> groups_;  // by unit
 };
 
 }  // namespace tidal

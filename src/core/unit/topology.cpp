@@ -10,7 +10,6 @@ Topology::Topology(const NodeConfig& config)
       host(config.host),
       initially_assigned(config.initially_assigned),
       was_added(config.was_added),
-      has_stations(config.has_stations),
       instances(config.instances),
       spare_after(config.spare_after) {
   for (const ReplicaIndex peer : peers) both_peers.push_back({self.unit, peer});
@@ -19,11 +18,9 @@ Topology::Topology(const NodeConfig& config)
     if (peer.id.is_gateway()) gateways.push_back(peer.id);
     if (peer.id.is_monitor()) monitors.push_back(peer.id);
     if (!peer.id.is_replica()) continue;
-    if (peer.id.unit != self.unit) {
-      distant_peers.push_back(peer.id);
-    } else if (planned_hosts[peer.id.index] == no_host) {  // the planned instance is listed first
+    // The planned instance is listed first.
+    if (peer.id.unit == config.group.first && planned_hosts[peer.id.index] == no_host)
       planned_hosts[peer.id.index] = peer.host;
-    }
   }
 }
 

@@ -16,10 +16,10 @@ namespace tidal {
 
 // ---- Between any two nodes ----
 
-// Answers a frame that cannot be shown to be fresh, so that its sender's next one can be.
+// Answers a row whose assignment is out of date, so that its own head corrects that.
 struct Challenge {};
 
-// Carries only the header's time stamps.
+// Carries only its head and its frame's time stamps.
 struct TimeOnly {};
 
 // ---- Between a turbine and its replicas ----
@@ -263,8 +263,9 @@ struct BaseOffer {
   ReplicaIndex author = 0;  // the sender, unless that only passes it on
 };
 
-// A run's base would be ahead of the unit's time. So all four clocks step forward
-// together, from the one cycle to the other. It counts only while the receiver is near `from`.
+// A run's base would be ahead of the unit's time. So a replica asks the turbine to raise the unit's
+// lead over its group's clock, from the one cycle to the other. The replicas learn the new lead from
+// the turbine's rows, and no other unit notices. It counts only while the turbine is near `from`.
 struct Leap {
   Cycle from;
   Cycle to;

@@ -170,8 +170,8 @@ GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& sc
 }
 
 Gateway::Gateway(const GatewayNodeConfig& node_config, Incarnation incarnation, Formats formats)
-    : endpoint_(node_config.self, incarnation, node_config.schedule, node_config.peers, {},
-                formats),
+    : links_(node_config.self, incarnation, node_config.schedule, node_config.cycle_length,
+             node_config.peers, formats),
       view_(node_config.turbines, node_config.cycle_length, node_config.ratings,
             node_config.horizon_cycles),
       witness_(static_cast<GatewayIndex>(node_config.self.unit),
@@ -185,7 +185,7 @@ Gateway::Gateway(const GatewayNodeConfig& node_config, Incarnation incarnation, 
 }
 
 void Gateway::relink(const GatewayNodeConfig& node_config) {
-  endpoint_.relink(node_config.peers);
+  links_.relink(node_config.peers);
   view_.follow({node_config.turbines, node_config.retired_turbines, node_config.first_stage});
 }
 
@@ -213,40 +213,43 @@ void Gateway::hear_spare(const Delivery& frame, SilentNetworks silent, LocalTime
 }
 
 void Gateway::receive(Bytes bytes, LocalTime arrived, SilentNetworks silent) {
-  const Delivery* delivery = endpoint_.open(bytes, arrived);
-  if (delivery == nullptr) return;
-  const NodeId from = delivery->from;
-  if (from.is_monitor()) hear_spare(*delivery, silent, arrived);
+  links_.open(bytes, arrived);
+  while (const Delivery* delivery = links_.next()) read(*delivery, arrived, silent);
+}
+
+void Gateway::read(const Delivery& delivery, LocalTime arrived, SilentNetworks silent) {
+  const NodeId from = delivery.from;
+  if (from.is_monitor()) hear_spare(delivery, silent, arrived);
   if (!from.is_replica()) return;
-  view_.observe_path(endpoint_.assignment(from.unit).hosts[from.index], silent, arrived);
+  view_.observe_path(links_.assignment(from.unit).hosts[from.index], silent, arrived);
   const auto observe_stop = [&](SavedStop saved) {
-    if (!delivery->overtaken) view_.observe(delivery->from, saved, arrived);
+    if (!delivery.overtaken) view_.observe(delivery.from, saved, arrived);
   };
   const auto is_in_order = [&](const VersionedSetpoints& values) {
-    return !delivery->overtaken || witness_.is_present(from.unit, values.generation_id);
+    return !delivery.overtaken || witness_.is_present(from.unit, values.generation_id);
   };
-  if (const auto* saved = std::get_if<SavedStop>(&delivery->message)) {
+  if (const auto* saved = std::get_if<SavedStop>(&delivery.message)) {
     observe_stop(*saved);
-  } else if (const auto* sealed = std::get_if<SavedSeal>(&delivery->message)) {
-    view_.observe(delivery->from.unit, sealed->state.values, arrived, /*is_deciding=*/false);
-    if (is_in_order(sealed->state.values)) witness_.on_saved(delivery->from, sealed->state);
-  } else if (const auto* report = std::get_if<Report>(&delivery->message)) {
+  } else if (const auto* sealed = std::get_if<SavedSeal>(&delivery.message)) {
+    view_.observe(delivery.from.unit, sealed->state.values, arrived, /*is_deciding=*/false);
+    if (is_in_order(sealed->state.values)) witness_.on_saved(delivery.from, sealed->state);
+  } else if (const auto* report = std::get_if<Report>(&delivery.message)) {
     if (!names_only_replicas(report->membership)) return;
-    const Duration delay = arrived - send_times_.note(*delivery, arrived);
-    const bool is_prompt = check_delay(*delivery, delay);
-    if (is_prompt) view_.observe(delivery->from, *report, arrived, delay);
+    const Duration delay = arrived - send_times_.note(delivery, arrived);
+    const bool is_prompt = check_delay(delivery, delay);
+    if (is_prompt) view_.observe(delivery.from, *report, arrived, delay);
     observe_stop(report->saved_stop);
     if (!is_prompt) return;
-    if (is_in_order(report->newest)) bear_witness(delivery->from, *report, arrived);
-    if (listener_) listener_(delivery->from, *report, delivery->stamp.time, arrived);
-  } else if (const auto* signals = std::get_if<SignalReport>(&delivery->message)) {
+    if (is_in_order(report->newest)) bear_witness(delivery.from, *report, arrived);
+    if (listener_) listener_(delivery.from, *report, delivery.stamp.time, arrived);
+  } else if (const auto* signals = std::get_if<SignalReport>(&delivery.message)) {
     view_.observe(from.unit, signals->latest);
     if (signal_listener_) signal_listener_(from.unit, *signals);
-  } else if (const auto* answer = std::get_if<Answer>(&delivery->message)) {
-    view_.observe(delivery->from.unit, answer->newest, arrived, answer->outcome == Outcome::on_disk,
-                  arrived - send_times_.note(*delivery, arrived));
-    not_answering_.erase(delivery->from);
-    count(delivery->from, *answer, arrived);
+  } else if (const auto* answer = std::get_if<Answer>(&delivery.message)) {
+    view_.observe(delivery.from.unit, answer->newest, arrived, answer->outcome == Outcome::on_disk,
+                  arrived - send_times_.note(delivery, arrived));
+    not_answering_.erase(delivery.from);
+    count(delivery.from, *answer, arrived);
   }
 }
 
@@ -418,21 +421,18 @@ LocalTime Gateway::advance(LocalTime now) {
 }
 
 std::optional<Datagram> Gateway::transmit(LocalTime now) {
-  if (auto challenge = endpoint_.next_challenge(now)) return challenge;
   // Messages for a turbine that has just been retired are dropped, and their requests time out.
   // So is an order that has run out, as when this gateway has hung.
-  const auto is_dropped = [&](const UnsentMessage& it) {
-    const auto* testimony = std::get_if<Testimony>(&it.message);
-    return view_.numbers().is_retired(it.to.unit) || now > it.until ||
-           (testimony != nullptr && testimony->confirmation &&
-            !witness_.is_confirming(it.to.unit, now));
-  };
-  while (!outbox_.empty() && is_dropped(outbox_.front())) outbox_.pop_front();
-  if (outbox_.empty()) return std::nullopt;
-  const UnsentMessage next = outbox_.front();
-  outbox_.pop_front();
-  return std::visit([&](const auto& message) { return endpoint_.seal(next.to, message, now); },
-                    next.message);
+  for (const UnsentMessage& unsent : outbox_) {
+    const auto* testimony = std::get_if<Testimony>(&unsent.message);
+    const bool confirms = testimony != nullptr && testimony->confirmation;
+    if (view_.numbers().is_retired(unsent.to.unit)) continue;
+    if (confirms && !witness_.is_confirming(unsent.to.unit, now)) continue;
+    const LocalTime until = confirms ? std::min(unsent.until, now + cycles(1)) : unsent.until;
+    std::visit([&](const auto& message) { links_.post(unsent.to, message, until); }, unsent.message);
+  }
+  outbox_.clear();
+  return links_.transmit(now);
 }
 
 void Gateway::note_replayed(const Result& result) {
@@ -450,7 +450,7 @@ std::optional<SpareReport> Gateway::report_of_spare(HostId spare) const {
 }
 
 bool Gateway::is_reachable(Instance instance, LocalTime now) const {
-  const std::optional<LocalTime> received = endpoint_.last_heard(instance);
+  const std::optional<LocalTime> received = links_.last_heard(instance);
   return received && now - *received < view_.stale_after();
 }
 

@@ -18,6 +18,7 @@
 #include <set>
 #include <vector>
 
+#include "core/link/array_links.hpp"
 #include "core/link/link_layer.hpp"
 #include "gateway/link/array_view.hpp"
 #include "gateway/link/drainer.hpp"
@@ -118,10 +119,10 @@ class Gateway {
   // request unanswered, and has answered none since. It is then asked something harmless.
   bool check_that_it_answers(NodeId replica, LocalTime now);
   [[nodiscard]] bool speaks(Instance instance, Format format) const {
-    return endpoint_.speaks(instance, format);
+    return links_.speaks(instance, format);
   }
-  [[nodiscard]] Formats formats() const { return endpoint_.formats(); }
-  [[nodiscard]] const Traffic& traffic() const { return endpoint_.traffic(); }
+  [[nodiscard]] Formats formats() const { return links_.formats(); }
+  [[nodiscard]] const Traffic& traffic() const { return links_.traffic(); }
   // Its shell counts these.
   [[nodiscard]] const LinkCounts& link_counts() const { return link_counts_; }
   void add(const LinkCounts& counts) { link_counts_ += counts; }
@@ -175,6 +176,7 @@ class Gateway {
   void send_to_unit(TurbineId turbine, const auto& message, LocalTime until = LocalTime::max());
   void order_unit(TurbineId turbine, const auto& order, LocalTime now);
   [[nodiscard]] Recollection recollection_of(TurbineId turbine) const;
+  void read(const Delivery& delivery, LocalTime arrived, SilentNetworks silent);
   bool check_delay(const Delivery& delivery, Duration delay);
   void bear_witness(NodeId replica, const Report& report, LocalTime now);
   void hear_spare(const Delivery& frame, SilentNetworks silent, LocalTime arrived);
@@ -214,7 +216,7 @@ class Gateway {
                               const Subrequest& subrequest) const;
   [[nodiscard]] std::size_t waiting_at(TurbineId turbine) const;
 
-  Endpoint endpoint_;
+  ArrayLinks links_;
   LinkCounts link_counts_;
   SendTimes send_times_;
   ArrayView view_;

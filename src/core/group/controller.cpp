@@ -1,0 +1,362 @@
+#include "core/group/controller.hpp"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+namespace tidal {
+
+// It lies outside the replica, whose memory may be what has failed.
+struct Controller::Origin {
+  // So that a flipped bit in the copy is never taken for what the disk holds.
+  [[nodiscard]] static Hash checksum_of(const DiskState& state) { return hash_of(state, rehearsal_format); }
+
+  UnitStart start;  // its `disk` is the last state that was found or synced
+  Hash disk_checksum{};
+  DiskState saving{};
+  Hash saving_checksum{};
+  std::uint32_t rebuilds = 0;
+};
+
+namespace {
+
+ArrayTime latest_guess(std::span<const UnitStart> units, LocalTime now) {
+  ArrayTime latest = ArrayTime::min();
+  for (const UnitStart& unit : units) {
+    latest = std::max(latest, first_guess(unit.config.timetable, unit.disk, now));
+  }
+  return latest;
+}
+
+LinksStart links_start_of(const ControllerStart& start, const NodeConfig& config) {
+  const Timing& timing = config.timetable.timing;
+  // Without stations most frames have a destination each, so waiting would gain little.
+  return {.self = config.node(),
+          .incarnation = start.incarnation,
+          .schedule = config.schedule,
+          .cycle = timing.cycle,
+          .address = config.address,
+          .formats = start.build.formats,
+          .routine_wait = config.has_stations ? 4 * timing.slot : 0ns};
+}
+
+Bounded<Instance, limits::distant_peers> distant_peers_of(const NodeConfig& config) {
+  Bounded<Instance, limits::distant_peers> distant;
+  for (const Peer& peer : config.peers) {
+    if (peer.id.is_replica() && peer.id.unit != config.group.first)
+      distant.push_back(peer.instance());
+  }
+  return distant;
+}
+
+void add_to_counts(BranchCounts& total, const BranchCounts& more) {
+  std::ranges::transform(total, more, total.begin(), std::plus{});
+}
+
+}  // namespace
+
+// ---- Starting, and building a replica anew ----
+
+Controller::Controller(const ControllerStart& start, std::span<const UnitStart> units)
+    : start_(start),
+      self_(units.front().config.node()),
+      timetable_(units.front().config.timetable),
+      distant_peers_(distant_peers_of(units.front().config)),
+      clock_(units.front().config, start.now, latest_guess(units, start.now), ArrayTime{},
+             start.sync),
+      links_(links_start_of(start, units.front().config), units.front().config.peers) {
+  members_.reserve(units.size());
+  saves_.reserve(units.size());
+  saved_from_.reserve(units.size());
+  found_corrupt_.reserve(units.size());
+  for (const UnitStart& unit : units) {
+    Member& member = members_.emplace_back(Member{.id = unit.config.self});
+    member.origin = std::make_shared<Origin>(Origin{.start = unit});
+    if (unit.disk) member.origin->disk_checksum = Origin::checksum_of(*unit.disk);
+    rebuild(member, start.now);
+    seal(member);
+  }
+}
+
+void Controller::rebuild(Member& member, LocalTime now) {
+  Origin& origin = *member.origin;
+  const UnitStart& unit = origin.start;
+  ensure(!unit.disk || Origin::checksum_of(*unit.disk) == origin.disk_checksum,
+         "the copy of a replica's saved state is corrupt");
+  // The replica counts its own lives in the lower half.
+  const std::uint64_t life = std::uint64_t{origin.rebuilds++} << 32U;
+  member.replica = std::make_unique<Replica>(unit.config,
+                                           ReplicaStart{.life = life,
+                                                        .disk = unit.disk,
+                                                        .now = now,
+                                                        .laws = start_.laws,
+                                                        .guard = start_.guard,
+                                                        .hosted_laws = unit.hosted_laws,
+                                                        .first_law = unit.first_law,
+                                                        .disk_turn = start_.disk_turn,
+                                                        .build = start_.build,
+                                                        .holds_for_locks = start_.holds_for_locks},
+                                           links_.endpoint());
+  member.is_awake = true;
+  take_note_of(member);
+}
+
+Controller::Member* Controller::member_of(TurbineId unit) {
+  const auto unit_of = [](const Member& member) { return member.id.unit; };
+  const auto found = std::ranges::lower_bound(members_, unit, {}, unit_of);
+  return found != members_.end() && found->id.unit == unit ? &*found : nullptr;
+}
+
+// Every use that may change a replica begins here. One that is corrupt is dropped, and `advance`
+// builds the next.
+Replica* Controller::awaken(Member& member) {
+  if (!member.replica || std::exchange(member.is_awake, true)) return member.replica.get();
+  for (const Region region : member.sealed) prefetch_lines(region);
+  if (checksum_of(member.sealed) != member.checksum) {
+    add_to_counts(earlier_branches_, member.replica->branches());
+    found_corrupt_.push_back(member.id);
+    member.replica.reset();
+  }
+  return member.replica.get();
+}
+
+void Controller::take_note_of(Member& member) {
+  const Replica& replica = *member.replica;
+  member.is_active = replica.is_active();
+  member.hosts = replica.assignment().hosts;
+  member.lead = replica.lead();
+}
+
+void Controller::seal(Member& member) {
+  take_note_of(member);
+  member.sealed = member.replica->regions();
+  member.checksum = checksum_of(member.sealed);
+  member.is_awake = false;
+}
+
+// ---- Frames ----
+
+void Controller::receive(Bytes bytes, LocalTime arrived, SilentNetworks silent) {
+  const Delivery* frame = links_.open(bytes, arrived);
+  if (frame == nullptr) return;
+  const Arrival arrival{arrived, clock_.estimate(arrived)};
+  Voters voters;
+  while (Row* row = links_.next_row()) {
+    Member* member = member_of(row->unit);
+    Replica* replica = member != nullptr ? awaken(*member) : nullptr;
+    if (replica == nullptr) continue;
+    voters |= replica->receive(*row, arrival, silent, links_);
+    take_note_of(*member);
+  }
+  if (reads_clock_of(*frame, arrived)) clock_.observe(*frame, arrived);
+  // A peer that voted in the last cycle was synchronized then, or it would have been silent.
+  for (ReplicaIndex peer = 0; peer < replicas_per_unit; ++peer) {
+    if (voters[peer])
+      clock_.assume_synchronized({self_.unit, peer}, arrived - timetable_.timing.cycle);
+  }
+}
+
+// A host that only offers itself for a seat has no part in the group's time.
+bool Controller::reads_clock_of(const Delivery& frame, LocalTime arrived) {
+  if (!frame.from.is_replica() || frame.from.unit != self_.unit) return !is_idle();
+  return seat_clocks_.counts(frame, arrived, timetable_.timing.cycle, [&](HostId host) {
+    return std::ranges::any_of(members_, [&](const Member& member) {
+      return member.is_active && member.hosts[frame.from.index] == host;
+    });
+  });
+}
+
+// P5 is enforced as each frame leaves, since the clock may have lost its proof since the wake.
+std::optional<Datagram> Controller::transmit(LocalTime now) {
+  return links_.transmit(now, clock_.stamp(now));
+}
+
+// ---- One wake ----
+
+Wake Controller::advance(LocalTime now) {
+  const Moment moment = keep_time(now);
+  if (const auto synced = std::exchange(save_outcome_, std::nullopt)) finish_saves(*synced);
+  const bool may_save = saves_.empty();
+  for (Member& member : members_) serve(member, moment, may_save);
+  has_new_saves_ |= may_save && !saves_.empty();
+  send_time(moment);
+  return next_wake(moment);
+}
+
+// Corrects the clock once a cycle. That of a host which has only ever offered itself stays cold.
+Moment Controller::keep_time(LocalTime now) {
+  const bool was_cold = clock_.state(now) == ClockState::cold;
+  if (was_cold && is_idle()) return {now, clock_.estimate(now)};
+  clock_.keep_above_floor(now);
+  const ArrayTime before = clock_.estimate(now);
+  if (timetable_.cycle_at(before) != cycle_) {
+    clock_.correct(now);
+    // At start-up the latest clock spreads from peer to peer, and must not wait for a period.
+    if (was_cold && clock_.estimate(now) - before > timetable_.timing.clock_bound)
+      early_time_frames_ = std::max(early_time_frames_, 1);
+    cycle_ = timetable_.cycle_at(clock_.estimate(now));
+  }
+  return {now, clock_.estimate(now), clock_.state(now), clock_.error_bound(now)};
+}
+
+void Controller::finish_saves(bool synced) {
+  for (Member& member : members_) {
+    if (!std::exchange(member.is_saving, false)) continue;
+    if (synced) {
+      member.origin->start.disk = member.origin->saving;
+      member.origin->disk_checksum = member.origin->saving_checksum;
+    }
+    if (Replica* replica = awaken(member)) replica->save_finished(synced);
+  }
+  saves_.clear();
+  saved_from_.clear();
+}
+
+// A replica is built anew only once its last save has ended. That save may yet be answered for, so
+// the next replica must begin with it.
+void Controller::serve(Member& member, const Moment& moment, bool may_save) {
+  if (awaken(member) == nullptr) {
+    if (member.is_saving) return;
+    rebuild(member, moment.now);
+  }
+  Replica& replica = *member.replica;
+  replica.set_losing_records(losing_records_);
+  replica.set_lane_load(lane_load_);
+  replica.advance(moment);
+  if (const DiskState* state = may_save ? replica.next_save() : nullptr) {
+    member.is_saving = true;
+    member.origin->saving = *state;
+    member.origin->saving_checksum = Origin::checksum_of(*state);
+    saves_.push_back({member.id.unit, &member.origin->saving});
+    saved_from_.push_back(member.origin);
+    replica.answer_with_save();
+  }
+  replica.post(links_, moment);
+  seal(member);
+}
+
+std::span<const UnitSave> Controller::take_saves() {
+  return std::exchange(has_new_saves_, false) ? std::span{saves_} : std::span<UnitSave>{};
+}
+
+// To the controllers of other groups whose clocks this one is compared with.
+void Controller::send_time(const Moment& moment) {
+  const auto has_served = [](const Member& member) {
+    return member.replica && member.replica->is_assigned() && member.replica->has_served();
+  };
+  if (told_time_in_ == cycle_ || std::ranges::none_of(members_, has_served)) return;
+  told_time_in_ = cycle_;
+  // Cold clocks have only a few dozen cycles in which to come together.
+  const int period = moment.state == ClockState::cold ? 3 : limits::distant_period_cycles;
+  if (early_time_frames_ == 0 && staggered(cycle_, timetable_, self_.index) % period != 1) return;
+  early_time_frames_ = std::max(early_time_frames_ - 1, 0);
+  for (const Instance peer : distant_peers_) links_.touch(peer);
+}
+
+bool Controller::is_idle() const { return std::ranges::none_of(members_, &Member::is_active); }
+
+Wake Controller::next_wake(const Moment& moment) const {
+  if (is_idle()) return {moment.now + timetable_.timing.cycle};
+  bool have_all_served = true;
+  bool has_next_sample = false;
+  for (const Member& member : members_) {
+    if (!member.is_active || !member.replica) continue;
+    have_all_served &= member.replica->has_served();
+    has_next_sample |= member.replica->has_next_sample();
+  }
+  const Cycle cycle = have_all_served ? cycle_ + 1 : cycle_;
+  Wake wake{clock_.when(timetable_.start_of(cycle, Slot::vote))};
+  // A late wake may already have read that cycle's samples, and no others will come to wake it.
+  if (moment.state != ClockState::cold && !(have_all_served && has_next_sample))
+    wake.latest = clock_.when(timetable_.start_of(cycle, Slot::close));
+  return wake;
+}
+
+// ---- Changes from outside ----
+
+void Controller::relink(std::span<const NodeConfig> units) {
+  if (units.empty()) return;
+  const NodeConfig& any = units.front();
+  links_.relink(any.peers);
+  clock_.relink(any.peers);
+  distant_peers_ = distant_peers_of(any);
+  std::erase_if(members_, [&](const Member& member) { return !any.group.serves(member.id.unit); });
+  for (const NodeConfig& config : units) {
+    Member* member = member_of(config.self.unit);
+    if (member == nullptr) continue;
+    member->origin->start.config = config;
+    if (awaken(*member) == nullptr) continue;
+    member->replica->relink(config);
+    seal(*member);
+  }
+}
+
+void Controller::on_laws_changed(TurbineId unit) {
+  Member* member = member_of(unit);
+  if (member == nullptr || awaken(*member) == nullptr) return;
+  member->replica->on_laws_changed();
+  seal(*member);
+}
+
+// ---- What shells ask ----
+
+const Replica* Controller::replica(TurbineId unit) const {
+  const auto found = std::ranges::find(members_, NodeId{unit, self_.index}, &Member::id);
+  return found != members_.end() ? found->replica.get() : nullptr;
+}
+
+bool Controller::is_catching_up() const {
+  const auto is_serving = [](const Member& member) {
+    return member.replica && member.replica->is_assigned() && !member.replica->is_catching_up();
+  };
+  return is_assigned() && std::ranges::none_of(members_, is_serving);
+}
+
+bool Controller::is_assigned() const {
+  return std::ranges::any_of(
+      members_, [](const Member& member) { return member.replica && member.replica->is_assigned(); });
+}
+
+BranchCounts Controller::branches() const {
+  BranchCounts total = earlier_branches_;
+  for (const Member& member : members_) {
+    if (member.replica) add_to_counts(total, member.replica->branches());
+  }
+  return total;
+}
+
+void Controller::add_to(WorkingSet& pages) const {
+  links_.add_to(pages);
+  pages.add(members_.data());
+  if (const Replica* first = members_.front().replica.get()) first->add_to(pages);
+}
+
+// ---- Detecting and injecting corruption ----
+
+Regions Controller::regions() {
+  Regions regions;
+  add_region(regions, start_, clock_);
+  links_.add_regions(regions);
+  return regions;
+}
+
+// Each region is as likely as any other, so that the small ones are hit too.
+void Controller::flip_state_bit(TurbineId unit, std::size_t bit, bool anywhere) {
+  const auto flip = [](Region region, std::size_t offset) {
+    if (!region.empty()) region[offset / 8 % region.size()] ^= std::byte{1} << (offset % 8);
+  };
+  Member* member = member_of(unit);
+  if (member == nullptr || !member->replica) return;
+  if (!anywhere) {
+    if (awaken(*member) == nullptr) return;
+    flip(member->replica->law_memory(), bit);
+    return seal(*member);
+  }
+  if (member->is_awake) seal(*member);
+  const Regions own = regions();
+  const std::size_t count = member->sealed.size() + own.size();
+  const std::size_t chosen = bit % count;
+  flip(chosen < own.size() ? own[chosen] : member->sealed[chosen - own.size()], bit / count);
+}
+
+}  // namespace tidal
