@@ -25,7 +25,8 @@ struct Effort {
   std::uint64_t bytes_sent = 0;  // of UDP payload
 };
 
-// A node's totals since it started, written once a second and when it ends.
+// A node's totals since it started, written under the node's id once a second and when it ends. In
+// a simulation or a drill they are written with every clock probe, so that bursts can be measured.
 struct TrafficTotals {
   Incarnation process{};  // the first incarnation, to tell one process's totals from the next's
   Traffic traffic;

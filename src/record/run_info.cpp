@@ -60,7 +60,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportPeriod, ordered, ramped, limit_w)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, name, commit, seed, kind, hosts, spares, spare_after,
                                    timing, phases, added_turbines, born_stopped, retired_turbines,
                                    sync_off, law, ratings, export_periods, judged_from,
-                                   judged_until, records_dropped, resources, steal_percent, signals)
+                                   judged_until, records_dropped, resources, steal_percent, signals,
+                                   group_sizes)
 
 namespace {
 
@@ -161,6 +162,9 @@ RunInfo describe_run(std::string name, RunKind kind, const Schedule& schedule) {
                .ratings = schedule.config.ratings,
                .signals = schedule.config.signals};
   for (const UnitPlan& unit : schedule.units) info.phases.push_back(unit.phase);
+  for (std::size_t first = 0; first < schedule.units.size(); first += info.group_sizes.back()) {
+    info.group_sizes.push_back(schedule.units[first].group.size);
+  }
   if (const auto& stages = schedule.config.earlier_stages; !stages.empty()) {
     info.born_stopped = static_cast<TurbineId>(schedule.config.turbines - stages.front().turbines);
   }

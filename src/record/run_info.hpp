@@ -28,7 +28,7 @@ struct ResourceUse {
   double controller_cores = 0;
   double plant_cores = 0;
   double gateway_cores = 0;
-  double controller_pss_kib = 0;  // the mean per process
+  double controller_pss_kib = 0;  // the mean per replica
   std::optional<double> steal_s;  // withheld by the hypervisor, summed over the machine's cores
 };
 
@@ -67,12 +67,16 @@ struct RunInfo {
   std::optional<ResourceUse> resources;
   std::optional<double> steal_percent;  // of the window, on the cores of replicas and turbines
   SignalCatalog signals{};
+  std::vector<TurbineId> group_sizes{};  // in order. Empty if the run is from before groups
 
   [[nodiscard]] bool is_experiment() const {
     return kind == RunKind::simulation || kind == RunKind::drill;
   }
   [[nodiscard]] bool has_one_clock() const { return kind != RunKind::site; }
   [[nodiscard]] TurbineId turbines() const { return static_cast<TurbineId>(phases.size()); }
+  [[nodiscard]] std::size_t groups() const {
+    return group_sizes.empty() ? phases.size() : group_sizes.size();
+  }
 };
 
 // The range of true times and durations that a run may contain: 18 years either way, so that a

@@ -80,8 +80,9 @@ class Play : Executor, OperatorActions {
     add_to_log("export limit", 0);
   }
   void raise_format() override { add_to_log("raise", 0); }
-  void flip_state_bit(Instance node, std::size_t /*bit*/, bool /*anywhere*/) override {
-    hit("flip", {node});
+  void flip_state_bit(Instance node, TurbineId unit, std::size_t /*bit*/,
+                      bool /*anywhere*/) override {
+    hit("flip", {{{unit, node.node.index}, node.host}});
   }
   void set_links(const LinkTable& table) override { links = table; }
   void step_clock(Instance /*node*/, Duration step) override { add_to_log("step", in_us(step)); }

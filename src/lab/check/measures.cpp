@@ -8,7 +8,8 @@ namespace tidal::lab {
 namespace {
 
 constexpr std::int64_t cycles_charged_to_leader_fault = 10;
-constexpr Duration traffic_totals_period = 1s;
+constexpr Duration traffic_totals_period = 1s;  // at its longest
+constexpr std::int64_t steps_in_peak_window = 100ms / clock_probe_period;
 
 // By nearest rank, so it is always a value that was seen.
 std::optional<double> percentile(std::vector<Duration> values, std::int64_t per_thousand,
@@ -195,11 +196,13 @@ void Measures::add_traffic(const RunInfo& run, const UnitEvidence& evidence) {
   std::map<std::pair<ReplicaIndex, Incarnation>, RecordList<TrafficTotals>> processes;
   for (const auto& totals : evidence.traffic) {
     RecordList<TrafficTotals>& own = processes[{totals.index, totals.process}];
-    if (own.empty()) own.push_back({{}, totals.at - traffic_totals_period});
     own.push_back(totals);
   }
-  for (const auto& [process, own] : processes) {
+  for (auto& [process, own] : processes) {
+    const Duration period = own.size() > 2 ? own[1].at - own[0].at : traffic_totals_period;
+    own.insert(own.begin(), {{}, own[0].at - std::min(period, traffic_totals_period)});
     for (std::size_t end = 1; end < own.size(); ++end) {
+      if (run.is_experiment()) add_to_steps(own[end - 1], own[end]);
       const Duration inside =
           std::min(own[end].at, *run.judged_until) - std::max(own[end - 1].at, *run.judged_from);
       const bool takes_next = own[end - 1].at < *run.judged_from && end + 1 < own.size();
@@ -217,7 +220,34 @@ void Measures::add_traffic(const RunInfo& run, const UnitEvidence& evidence) {
   }
 }
 
+// A process that was paused recorded nothing meanwhile, and sent nothing. So whatever it sent
+// between two totals counts for the step in which it recorded the second.
+void Measures::add_to_steps(const Recorded<TrafficTotals>& from,
+                            const Recorded<TrafficTotals>& to) {
+  Sent& sent = sent_by_step_[(to.at.time_since_epoch() - 1ns) / clock_probe_period];
+  sent.datagrams += static_cast<double>(to.traffic.sent - from.traffic.sent);
+  sent.bytes += static_cast<double>(to.effort.bytes_sent - from.effort.bytes_sent);
+}
+
+// The most datagrams and the most bytes may be those of different windows.
+Measures::Sent Measures::busiest_window() const {
+  Sent most;
+  for (auto first = sent_by_step_.begin(); first != sent_by_step_.end(); ++first) {
+    Sent sum;
+    const auto end = sent_by_step_.lower_bound(first->first + steps_in_peak_window);
+    for (auto step = first; step != end; ++step) {
+      sum = {sum.datagrams + step->second.datagrams, sum.bytes + step->second.bytes};
+    }
+    most = {std::max(most.datagrams, sum.datagrams), std::max(most.bytes, sum.bytes)};
+  }
+  return most;
+}
+
 void Measures::merge(const Measures& other) {
+  for (const auto& [step, sent] : other.sent_by_step_) {
+    sent_by_step_[step].datagrams += sent.datagrams;
+    sent_by_step_[step].bytes += sent.bytes;
+  }
   output_.merge(other.output_);
   for (const auto sum :
        {&RunFigures::turbine_cycles, &RunFigures::unserved, &RunFigures::held_cycles,
@@ -275,7 +305,14 @@ RunFigures Measures::figures(const RunInfo& run) const {
   figures.datagrams_per_turbine_cycle = ratio(datagrams_, turbine_cycles);
   figures.bytes_per_turbine_cycle = ratio(bytes_, turbine_cycles);
   figures.wakes_per_turbine_cycle = ratio(wakes_, turbine_cycles);
-  figures.sync_datagrams_per_node_s = ratio(time_datagrams_, turbine_s * (replicas_per_unit + 1));
+  const double group_s = turbine_s * ratio(run.groups(), run.turbines());
+  figures.sync_datagrams_per_node_s = ratio(time_datagrams_, group_s * (replicas_per_unit + 1));
+  if (sent_by_step_.empty()) return figures;
+  const Sent peak = busiest_window();
+  const double peak_turbine_cycles =
+      run.turbines() * in_s(steps_in_peak_window * clock_probe_period) / in_s(run.timing.cycle);
+  figures.peak_datagrams_per_turbine_cycle = peak.datagrams / peak_turbine_cycles;
+  figures.peak_bytes_per_turbine_cycle = peak.bytes / peak_turbine_cycles;
   return figures;
 }
 

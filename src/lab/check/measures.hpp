@@ -33,12 +33,19 @@ class Measures {
   [[nodiscard]] RunFigures figures(const RunInfo& run) const;
 
  private:
+  struct Sent {
+    double datagrams = 0;
+    double bytes = 0;
+  };
+
   void add_service(const AnalyzedRun& run);
   void add_stops(const AnalyzedRun& run);
   void add_returns(const AnalyzedRun& run);
   void add_moves(const AnalyzedRun& run);
   void add_requests(const AnalyzedRun& run);
   void add_skew(const UnitRun& run);
+  void add_to_steps(const Recorded<TrafficTotals>& from, const Recorded<TrafficTotals>& to);
+  [[nodiscard]] Sent busiest_window() const;
 
   RunFigures counts_;
   std::uint64_t missed_at_leader_faults_ = 0;
@@ -46,6 +53,7 @@ class Measures {
   double time_datagrams_ = 0;
   double bytes_ = 0;
   double wakes_ = 0;
+  std::map<std::int64_t, Sent> sent_by_step_;  // steps of `clock_probe_period`, in true time
   std::vector<Duration> rejoin_waits_;
   std::vector<Duration> unit_skews_;
   std::map<TrueTime, ClockRange> array_spreads_;

@@ -86,6 +86,8 @@ json figures_json(const RunFigures& figures) {
           {"export_under_percent_max", or_null(figures.export_under_percent_max)},
           {"datagrams_per_turbine_cycle", figures.datagrams_per_turbine_cycle},
           {"bytes_per_turbine_cycle", figures.bytes_per_turbine_cycle},
+          {"peak_datagrams_per_turbine_cycle", or_null(figures.peak_datagrams_per_turbine_cycle)},
+          {"peak_bytes_per_turbine_cycle", or_null(figures.peak_bytes_per_turbine_cycle)},
           {"wakes_per_turbine_cycle", figures.wakes_per_turbine_cycle},
           {"sync_datagrams_per_node_s", figures.sync_datagrams_per_node_s}};
 }
@@ -101,7 +103,7 @@ json run_json(const RunInfo& run) {
           {"simulated", run.kind == RunKind::simulation},
           {"turbines", run.turbines()},
           {"hosts", run.hosts},
-          {"controller_processes", run.turbines() * replicas_per_unit},
+          {"controller_processes", run.groups() * replicas_per_unit},
           {"cycle_us", run.timing.cycle / 1us},
           {"horizon_cycles", run.timing.horizon_cycles},
           {"ride_through_ms", run.timing.ride_through / 1ms},
@@ -117,7 +119,7 @@ std::string summarize_machine(const RunReport& report) {
   std::string text;
   if (const auto& used = report.run.resources) {
     text += fmt::format(
-        "  cost       controllers {:.2f} cores and {:.0f} KiB each, plant {:.2f}, gateways "
+        "  cost       controllers {:.2f} cores and {:.0f} KiB a replica, plant {:.2f}, gateways "
         "{:.2f}; steal time {}\n",
         used->controller_cores, used->controller_pss_kib, used->plant_cores, used->gateway_cores,
         used->steal_s ? fmt::format("{:.2f} s", *used->steal_s) : "unknown");
@@ -189,6 +191,11 @@ std::string summarize_figures(const RunReport& report) {
         "  work       {:.2f} wakes, {:.2f} datagrams and {:.0f} bytes a turbine-cycle\n",
         figures.wakes_per_turbine_cycle, figures.datagrams_per_turbine_cycle,
         figures.bytes_per_turbine_cycle);
+  }
+  if (figures.peak_bytes_per_turbine_cycle) {
+    text += fmt::format("  peak       {:.2f} datagrams and {:.0f} bytes, in the busiest 100 ms\n",
+                        figures.peak_datagrams_per_turbine_cycle.value_or(0),
+                        *figures.peak_bytes_per_turbine_cycle);
   }
   if (figures.moves > 0) {
     text += fmt::format(

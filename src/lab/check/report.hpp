@@ -109,6 +109,8 @@ struct RunFigures {
   std::optional<double> curtail_effect_ms_max;
   double datagrams_per_turbine_cycle = 0;
   double bytes_per_turbine_cycle = 0;
+  std::optional<double> peak_datagrams_per_turbine_cycle;  // these two only in an experiment
+  std::optional<double> peak_bytes_per_turbine_cycle;
   double wakes_per_turbine_cycle = 0;
   double sync_datagrams_per_node_s = 0;
   std::optional<double> export_over_percent_max;  // see ExportErrors

@@ -1,6 +1,9 @@
 // The interface between a scenario and the array that it runs on. The simulator and the drill
 // implement it, and differ only in how they carry out a fault.
 //
+// Every Instance here is a node: a group's controller or station, a gateway or a monitor. What
+// concerns one unit of a group names that unit too. It may be retired, or not yet built.
+//
 // Overlapping faults are already resolved: only live instances are killed, only dead ones started,
 // only running ones paused and only paused ones resumed. A paused instance may be killed. Turbines
 // are killed, paused and given disk faults only all together, as the plant. Clocks, disks, sensors,
@@ -81,7 +84,10 @@ class Executor {
   virtual void pause_before_send(const Instances& replicas) = 0;
   virtual void resume(const Instances& instances) = 0;
   virtual void set_build(Instance instance, Formats build) = 0;  // from its next start
-  virtual void flip_state_bit(Instance replica, std::size_t bit, bool anywhere) = 0;
+  virtual void flip_state_bit(Instance controller, TurbineId unit, std::size_t bit,
+                              bool anywhere) = 0;
+  // Only for the simulator.
+  virtual void set_row_loss(Instance /*node*/, TurbineId /*unit*/, double /*percent*/) {}
 
   virtual void set_links(const LinkTable& links) = 0;
   // Only replicas and turbines have these clocks. A change of drift does not make one jump.

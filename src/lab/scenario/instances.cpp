@@ -13,8 +13,6 @@ std::vector<T> sorted_uniquely(std::vector<T> items) {
   return items;
 }
 
-bool is_in_a_unit(NodeId node) { return node.is_replica() || node.is_turbine(); }
-
 }  // namespace
 
 Instances as_set(std::vector<Instance> instances) { return sorted_uniquely(std::move(instances)); }
@@ -34,7 +32,7 @@ std::vector<HostId> hosts_of(const Instances& instances) {
 std::vector<TurbineId> turbines_of(const Instances& instances) {
   std::vector<TurbineId> turbines;
   for (const Instance instance : instances) {
-    if (is_in_a_unit(instance.node)) turbines.push_back(instance.node.unit);
+    if (instance.node.is_in_unit()) turbines.push_back(instance.node.unit);
   }
   return sorted_uniquely(std::move(turbines));
 }
@@ -70,14 +68,39 @@ Instances all_instances(const Schedule& schedule) {
 
 Nodes all_nodes(const Schedule& schedule) {
   Nodes nodes;
-  for (const TurbineId turbine : schedule.config.turbines_in_service()) {
+  for (const Group& group : schedule.groups()) {
     for (ReplicaIndex index = 0; index <= turbine_node_index; ++index)
-      nodes.push_back({turbine, index});
+      nodes.push_back({group.first, index});
   }
   for (std::size_t index = 0; index < schedule.gateways.size(); ++index) {
     nodes.push_back(NodeId::gateway(static_cast<std::uint16_t>(index)));
   }
   return sorted_uniquely(std::move(nodes));
+}
+
+GroupTable::GroupTable(const Schedule& last) {
+  for (const UnitPlan& unit : last.units) groups_.push_back(unit.group);
+}
+
+Instance GroupTable::node_of(Instance part) const {
+  return part.node.is_in_unit() ? groups_[part.node.unit].node_of(part) : part;
+}
+
+Instances GroupTable::nodes_of(const Instances& parts) const {
+  Instances nodes;
+  for (const Instance part : parts) nodes.push_back(node_of(part));
+  return as_set(std::move(nodes));
+}
+
+Instances GroupTable::parts_of(const Instances& nodes) const {
+  Instances parts;
+  for (const auto& [node, host] : nodes) {
+    const TurbineId size = node.is_in_unit() ? groups_[node.unit].size : 1;
+    for (TurbineId unit = node.unit; unit < node.unit + size; ++unit) {
+      parts.push_back({{unit, node.index}, host});
+    }
+  }
+  return as_set(std::move(parts));
 }
 
 }  // namespace tidal::lab

@@ -28,10 +28,25 @@ Instances in_unit(const Instances& instances, TurbineId turbine);
 // Groups the instances that stall together: those of each host, the plant, and each gateway.
 std::vector<Instances> by_machine(const Instances& instances);
 
-// Every turbine, gateway and monitor, and every replica on each host that may come to run it.
+// Every station, gateway and monitor, and every controller on each host that may come to run it.
 Instances all_instances(const Schedule& schedule);
 
-// Every replica, turbine and gateway.
+// Every controller, station and gateway.
 Nodes all_nodes(const Schedule& schedule);
+
+// Converts between a group's nodes and the parts of units that they run: replicas and turbines.
+// Gateways and monitors are both. It covers retired units too.
+class GroupTable {
+ public:
+  // The last of a run's plans has every group.
+  explicit GroupTable(const Schedule& last);
+
+  [[nodiscard]] Instance node_of(Instance part) const;
+  [[nodiscard]] Instances nodes_of(const Instances& parts) const;
+  [[nodiscard]] Instances parts_of(const Instances& nodes) const;
+
+ private:
+  std::vector<Group> groups_;  // by unit
+};
 
 }  // namespace tidal::lab

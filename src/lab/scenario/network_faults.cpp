@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "core/link/envelope.hpp"
-#include "core/wire/endpoint.hpp"
+#include "core/link/node_links.hpp"
 
 namespace tidal::lab {
 namespace {
@@ -140,10 +140,12 @@ void GarbageGenerator::make_noise() {
 void GarbageGenerator::forge() {
   const NodeId sender{victim_.unit,
                       static_cast<ReplicaIndex>((victim_.index + 1 + random_.below(3)) % 4)};
-  Peer victim{.id = victim_};
+  Peer victim{.id = victim_, .group = {victim_.unit}};
   for (std::uint8_t& byte : victim.key) byte = static_cast<std::uint8_t>(random_.next());
-  Endpoint forger{sender, Incarnation{random_.next()}, schedule_, {&victim, 1}};
-  const Bytes frame = forger.seal(victim_, draw_harmful_message(random_), LocalTime{}).bytes;
+  NodeLinks forger{{sender, Incarnation{random_.next()}, schedule_, Timing{}.cycle}, {&victim, 1}};
+  const Instance to = victim.instance();
+  forger.post({&to, 1}, victim_.unit, {}, draw_harmful_message(random_));
+  const Bytes frame = forger.transmit(LocalTime{}).value().bytes;
   datagram_.resize(sizeof envelope_mark + packing_bytes + frame.size());
   Encoder envelope{datagram_};
   envelope.put(envelope_mark);

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "core/base/overloaded.hpp"
+#include "core/schedule/plan.hpp"
 #include "lab/scenario/scenario.hpp"
 #include "lab/scenario/selection.hpp"
 
@@ -36,21 +37,10 @@ Instances within_scope(Instances selected, TargetScope scope, Executor& executor
   return as_set(std::move(turbines));
 }
 
-std::optional<LinkRule> rule_for(const Verb& verb, const Instances& target, Selection& selection,
-                                 const Instances& everyone) {
-  if (const auto* cut = std::get_if<verb::Cut>(&verb)) {
-    Instances others = cut->from.empty() ? everyone : selection.resolve(cut->from);
-    if (cut->from.empty()) {
-      std::erase_if(others, [&](Instance each) { return contains(target, each); });
-    }
-    return LinkRule{0, target, std::move(others), cut->one_way, Impairment::cut(), cut->network};
-  }
-  if (const auto* degrade = std::get_if<verb::Degrade>(&verb)) {
-    Instances others = degrade->from.empty() ? everyone : selection.resolve(degrade->from);
-    return LinkRule{
-        0, target, std::move(others), degrade->one_way, degrade->impairment, degrade->network};
-  }
-  return std::nullopt;
+bool is_aimed_at_units(const Verb& verb) {
+  const TargetScope scope = traits_of(verb).scope;
+  return scope == TargetScope::replicas || scope == TargetScope::parts ||
+         scope == TargetScope::turbines;
 }
 
 // Whether the fault is over at once, unless its event gives a duration.
@@ -106,7 +96,9 @@ ScenarioRunner::ScenarioRunner(const Scenario& scenario, const Schedule& schedul
                                Executor& executor)
     : scenario_(scenario),
       schedule_(schedule),
-      everyone_(all_instances(scenario, schedule)),
+      groups_(plan(last_config(scenario))),
+      all_nodes_(all_instances(scenario, schedule)),
+      all_parts_(groups_.parts_of(all_nodes_)),
       executor_(executor),
       end_(executor.now() + scenario.duration),
       random_(random_for(scenario, RandomStream::events)),
@@ -159,18 +151,42 @@ void ScenarioRunner::fire_or_await(const PendingFiring& due, TrueTime at) {
 
 void ScenarioRunner::fire(const PendingFiring& due, TrueTime at, TurbineId acknowledged) {
   const ScenarioEvent& event = scenario_.events[due.event];
-  Selection selection{scenario_.array, schedule_, everyone_, executor_, random_, acknowledged};
-  const Instances target =
+  Selection selection{scenario_.array, schedule_, all_parts_, executor_, random_, acknowledged};
+  const Instances parts =
       within_scope(selection.resolve(event.target), traits_of(event.verb).scope, executor_);
+  const Instances target = is_aimed_at_units(event.verb) ? parts : groups_.nodes_of(parts);
   if (std::holds_alternative<verb::Stall>(event.verb)) {
     start_stalls(due, at, target);
   } else {
-    begin(due.event, {&event.verb, target, rule_for(event.verb, target, selection, everyone_)},
+    begin(due.event, {&event.verb, target, rule_for(event.verb, target, selection)},
           is_momentary(event.verb) ? event.lasts.value_or(0s) : event.lasts);
   }
   // Counted from when it was due, so that a late runner does not delay the next firing.
   if (due.times_left > 1)
     pending_.emplace(at + event.every, PendingFiring{due.event, due.times_left - 1});
+}
+
+std::optional<LinkRule> ScenarioRunner::rule_for(const Verb& verb, const Instances& target,
+                                                 Selection& selection) const {
+  const auto nodes_in = [&](const std::vector<Selector>& from) {
+    return from.empty() ? all_nodes_ : groups_.nodes_of(selection.resolve(from));
+  };
+  if (const auto* cut = std::get_if<verb::Cut>(&verb)) {
+    Instances others = nodes_in(cut->from);
+    if (cut->from.empty()) {
+      std::erase_if(others, [&](Instance each) { return contains(target, each); });
+    }
+    return LinkRule{0, target, std::move(others), cut->one_way, Impairment::cut(), cut->network};
+  }
+  if (const auto* degrade = std::get_if<verb::Degrade>(&verb)) {
+    return LinkRule{0,
+                    target,
+                    nodes_in(degrade->from),
+                    degrade->one_way,
+                    degrade->impairment,
+                    degrade->network};
+  }
+  return std::nullopt;
 }
 
 // Each machine draws from a stream of its own, so a drill has the same pauses as the simulator.
@@ -221,7 +237,15 @@ std::vector<Entry> ScenarioRunner::faults_of(std::uint32_t index, const Firing& 
   const auto* kill = std::get_if<verb::Kill>(firing.verb);
   const auto* pause = std::get_if<verb::Pause>(firing.verb);
   const auto hosts_of_unit = [this](TurbineId turbine) { return executor_.hosts_of_unit(turbine); };
-  for (const Instance hit : firing.links ? at_fault(*firing.links, hosts_of_unit) : firing.target) {
+  const Instances parts =
+      is_aimed_at_units(*firing.verb) ? firing.target : groups_.parts_of(firing.target);
+  std::optional<LinkRule> between_parts = firing.links;
+  if (between_parts) {
+    between_parts->target = parts;
+    between_parts->others = groups_.parts_of(between_parts->others);
+  }
+  const bool is_masked = firing.links && links_.is_masked(*firing.links);
+  for (const Instance hit : between_parts ? at_fault(*between_parts, hosts_of_unit) : parts) {
     const NodeId node = hit.node;
     if (node.is_monitor()) continue;
     const Fault fault{.event = index,
@@ -231,11 +255,11 @@ std::vector<Entry> ScenarioRunner::faults_of(std::uint32_t index, const Firing& 
                                     hosts_of_unit(node.unit)[node.index] == hit.host &&
                                     executor_.leader_of(node.unit) == node.index,
                       .deferred = pause != nullptr && pause->before_send,
-                      .silenced = firing.links && silences(*firing.links, hit, everyone_),
+                      .silenced = between_parts && silences(*between_parts, hit, all_parts_),
                       .light_loss = firing.links &&
                                     firing.links->impairment.is_light_loss(spare_delay(scenario_)),
                       .warning = kill != nullptr && kill->warning,
-                      .masked = firing.links && links_.is_masked(*firing.links)};
+                      .masked = is_masked};
     faults.push_back({.node = node, .record = fault, .host = hit.host});
   }
   return faults;
@@ -247,31 +271,36 @@ void ScenarioRunner::apply(FiringId id, const Firing& firing) {
     links_.add(*firing.links);
     change_links();
   }
-  const auto act =
-      Overloaded{[&](const verb::Kill& kill) {
-                   if (!kill.copy) return;
-                   for (const Instance each : target) executor_.choose_copy(each, *kill.copy);
-                 },
-                 [&](const verb::CopyDisks& copy) {
-                   for (const Instance each : target) executor_.copy_disk(each, copy.copy);
-                 },
-                 [&](const verb::Clock& clock) {
-                   if (clock.step == 0ns) return;
-                   for (const Instance each : target) executor_.step_clock(each, clock.step);
-                 },
-                 [&](const verb::CorruptState& corrupt) {
-                   for (const Instance replica : target) {
-                     if (active_faults_.is_dead(replica)) continue;
-                     executor_.flip_state_bit(replica, random_.next(), corrupt.anywhere);
-                   }
-                 },
-                 [&](const verb::Grow&) { executor_.begin_stage(); },
-                 [&](const verb::Retire&) { executor_.begin_stage(); },
-                 [&](const verb::Install& install) {
-                   const Formats build = install.older_build ? Formats{} : next_build;
-                   for (const Instance each : target) executor_.set_build(each, build);
-                 },
-                 [](const auto&) {}};
+  const auto act = Overloaded{[&](const verb::Kill& kill) {
+                                if (!kill.copy) return;
+                                for (const Instance each : target)
+                                  executor_.choose_copy(each, *kill.copy);
+                              },
+                              [&](const verb::CopyDisks& copy) {
+                                for (const Instance each : target)
+                                  executor_.copy_disk(each, copy.copy);
+                              },
+                              [&](const verb::Clock& clock) {
+                                if (clock.step == 0ns) return;
+                                for (const Instance each : target)
+                                  executor_.step_clock(each, clock.step);
+                              },
+                              [&](const verb::CorruptState& corrupt) {
+                                for (const Instance replica : target) {
+                                  const Instance node = groups_.node_of(replica);
+                                  if (active_faults_.is_dead(node)) continue;
+                                  executor_.flip_state_bit(node, replica.node.unit, random_.next(),
+                                                           corrupt.anywhere);
+                                }
+                              },
+                              [&](const verb::LoseRows&) { change_row_losses(target); },
+                              [&](const verb::Grow&) { executor_.begin_stage(); },
+                              [&](const verb::Retire&) { executor_.begin_stage(); },
+                              [&](const verb::Install& install) {
+                                const Formats build = install.older_build ? Formats{} : next_build;
+                                for (const Instance each : target) executor_.set_build(each, build);
+                              },
+                              [](const auto&) {}};
   active_faults_.add(id, *firing.verb, target);
   std::visit(act, *firing.verb);
   give_order(*firing.verb, target);
@@ -329,6 +358,20 @@ void ScenarioRunner::change_links() {
   }
 }
 
+// Of the losses in force at one part, the highest counts.
+void ScenarioRunner::change_row_losses(const Instances& parts) {
+  for (const Instance part : parts) {
+    double percent = 0;
+    for (const auto& [id, firing] : in_force_) {
+      const auto* lose = std::get_if<verb::LoseRows>(firing.verb);
+      if (lose != nullptr && contains(firing.target, part)) {
+        percent = std::max(percent, lose->loss_percent);
+      }
+    }
+    executor_.set_row_loss(groups_.node_of(part), part.node.unit, percent);
+  }
+}
+
 void ScenarioRunner::undo(FiringId id) {
   Firing firing = std::move(in_force_.extract(id).mapped());
   const TrueTime in_force_until = executor_.now();
@@ -337,6 +380,7 @@ void ScenarioRunner::undo(FiringId id) {
     links_.remove(id);
     change_links();
   }
+  if (std::holds_alternative<verb::LoseRows>(*firing.verb)) change_row_losses(firing.target);
   if (std::holds_alternative<verb::Curtail>(*firing.verb)) {
     executor_.operators().request(
         curtailment(executor_.now(), turbines_of(firing.target), 100, scenario_.ratings));

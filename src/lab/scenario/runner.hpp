@@ -75,7 +75,7 @@ class ScenarioRunner {
   // One firing of an event, until it is undone.
   struct Firing {
     const Verb* verb = nullptr;
-    Instances target;
+    Instances target;  // nodes, unless the verb is aimed at single units
     std::optional<LinkRule> links;
     std::vector<Entry> faults;
     TrueTime in_force_from;  // when it had been applied to every node
@@ -83,6 +83,8 @@ class ScenarioRunner {
 
   void fire_or_await(const PendingFiring& due, TrueTime at);
   void fire(const PendingFiring& due, TrueTime at, TurbineId acknowledged);
+  std::optional<LinkRule> rule_for(const Verb& verb, const Instances& target,
+                                   Selection& selection) const;
   void start_stalls(const PendingFiring& due, TrueTime at, const Instances& target);
   void schedule_next_stall(PendingStall stall);
   void pause(PendingStall stall);
@@ -91,6 +93,7 @@ class ScenarioRunner {
   void apply(FiringId id, const Firing& firing);
   void give_order(const Verb& any_verb, const Instances& target);
   void change_links();
+  void change_row_losses(const Instances& parts);
   void undo(FiringId id);
   void set_drained(const Instances& target, bool drained, bool in_place = false);
   void set_locked(const Instances& target, const std::string& holder, bool locked);
@@ -98,7 +101,9 @@ class ScenarioRunner {
 
   const Scenario& scenario_;
   const Schedule& schedule_;
-  Instances everyone_;
+  GroupTable groups_;
+  Instances all_nodes_;
+  Instances all_parts_;
   Executor& executor_;
   TrueTime end_;
   Random random_;

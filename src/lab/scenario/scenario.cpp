@@ -82,6 +82,7 @@ ArrayConfig array_config(const Scenario& scenario) {
   config.signals = scenario.signals;
   config.spare_after = size.spare_after;
   config.turbines_per_station = size.turbines_per_station;
+  config.turbines_per_controller = size.turbines_per_controller;
   if (size.networks > 1) config = with_second_loopback_network(std::move(config));
   return with_loopback_spares(std::move(config), size.spares);
 }

@@ -15,7 +15,8 @@
 #include "lab/scenario/network_faults.hpp"
 #include "lab/scenario/selector.hpp"
 #include "os/clocks.hpp"
-#include "plant/simulated_turbine.hpp"
+#include "plant/sea.hpp"
+#include "plant/simulated_device.hpp"
 #include "record/records.hpp"
 
 namespace tidal::lab {
@@ -34,6 +35,11 @@ struct NetworkDelays {
   Duration delay = 30us;
   Duration jitter = 40us;
   Duration turbine_extra{};  // added to each trip to or from a turbine
+  // What each machine's link carries in each direction on each network. The planner is not told, so
+  // it may be less than the plan asks for.
+  std::optional<double> link_mbit_s{};
+
+  static constexpr Duration link_queue = 20ms;  // a datagram that would wait longer is dropped
 };
 
 // The cores that the simulator's replicas share, and the mean time that each piece of work takes of
@@ -99,6 +105,11 @@ struct Degrade {
   bool one_way = false;
   Impairment impairment;
   std::optional<NetworkIndex> network{};  // none for both
+};
+// A replica or a turbine loses rows that have reached its node, while the rest of its group loses
+// none. Only the simulator can do this.
+struct LoseRows {
+  double loss_percent = 100;
 };
 struct Clock {
   Duration step{};  // once, and never undone
@@ -176,7 +187,7 @@ using Verb =
                  verb::RestartTurbine, verb::Lock, verb::Unlock, verb::OrderColdStart,
                  verb::DrainHost, verb::HandBack, verb::Grow, verb::Retire, verb::SetLaw,
                  verb::Install, verb::RaiseFormat, verb::UndrainHost, verb::CopyDisks,
-                 verb::ConfirmLocks, verb::WriteLogbook>;
+                 verb::ConfirmLocks, verb::WriteLogbook, verb::LoseRows>;
 
 // What a verb can be applied to.
 enum class TargetScope : std::uint8_t {
@@ -184,7 +195,8 @@ enum class TargetScope : std::uint8_t {
   processes,  // replicas, gateways and the entire plant
   clocks,     // replicas and turbines; other nodes keep no array time
   disks,      // replicas, the entire plant, and whole gateways
-  replicas,
+  replicas,   // of single units, and not their nodes
+  parts,      // likewise, and turbines too
   hosts,
   turbines,  // each selected node stands for its unit's turbine
   plan,      // turbines and hosts, by number
@@ -229,6 +241,7 @@ inline constexpr std::array<VerbTraits, std::variant_size_v<Verb>> verb_traits{{
     {"copy_disks", TargetScope::processes},
     {"confirm_locks", TargetScope::turbines},
     {"write_logbook", TargetScope::nothing},
+    {"lose_rows", TargetScope::parts, FaultKind::degrade},
 }};
 
 constexpr const VerbTraits& traits_of(const Verb& verb) { return verb_traits.at(verb.index()); }
@@ -326,7 +339,7 @@ ArrayConfig last_config(const Scenario& scenario);
 // progress and with it finished.
 std::vector<Schedule> plans_up_to(const ArrayConfig& last);
 
-// The instances of the first schedule and of every stage.
+// The nodes' instances in the first schedule and in every stage.
 Instances all_instances(const Scenario& scenario, const Schedule& first);
 
 // The array's size with all its growth, and without any retirement.

@@ -43,6 +43,8 @@ void describe(Form& form, ArraySize& array) {
   form.integer("gateways", array.gateways, 1, limits::gateways);
   form.integer("networks", array.networks, 1, most_networks);
   form.integer("turbines_per_station", array.turbines_per_station, 1, limits::turbines);
+  form.integer("turbines_per_controller", array.turbines_per_controller, 1,
+               limits::units_per_group);
   form.flag("whole_gateways", array.whole_gateways);
   form.integer("first_cycle", array.first_cycle.value, 0, std::int64_t{1} << 36);
 }
@@ -96,6 +98,9 @@ void describe(Form& form, NetworkDelays& network) {
   form.duration("delay_us", network.delay, 1us, 0s, 1s);
   form.duration("jitter_us", network.jitter, 1us, 0s, 1s);
   form.duration("turbine_extra_us", network.turbine_extra, 1us, 0s, 1s);
+  if (form.present("link_mbit_s", network.link_mbit_s)) {
+    form.number("link_mbit_s", *network.link_mbit_s, 0.001, 1e6);
+  }
 }
 
 template <typename Form>
@@ -198,6 +203,7 @@ void describe(Form& form, Verb& any_verb) {
           form.number("drift_ppm", *clock.drift_ppm, -most_drift_ppm, most_drift_ppm);
         }
       },
+      [&](verb::LoseRows& lose) { form.number("loss_percent", lose.loss_percent, 0, 100); },
       [&](verb::CorruptState& corrupt) { form.flag("anywhere", corrupt.anywhere); },
       [&](verb::Garbage& garbage) {
         form.number("per_s", garbage.per_s, 0, 1'000'000);
@@ -415,6 +421,9 @@ std::optional<std::string_view> advice_for(const Verb& verb, const Selector& sel
   if (scope == TargetScope::plan &&
       !(is_numbered && (is_turbine || selector.kind == NodeKind::host))) {
     return "name turbines and hosts by number, such as turbine:0 or host:0";
+  }
+  if (scope == TargetScope::parts && is_gateway) {
+    return "name replicas or turbines, such as leader:0 or turbine:0";
   }
   if (scope == TargetScope::turbines && is_gateway) {
     return "name turbines, such as turbine:0 or turbine:all";

@@ -15,11 +15,11 @@ bool share_numbers(NodeKind a, NodeKind b) {
 
 }  // namespace
 
-Selection::Selection(const ArraySize& array, const Schedule& schedule, const Instances& everyone,
+Selection::Selection(const ArraySize& array, const Schedule& schedule, const Instances& all_parts,
                      Executor& executor, Random& random, TurbineId acknowledged)
     : array_(array),
       schedule_(schedule),
-      everyone_(everyone),
+      all_parts_(all_parts),
       executor_(executor),
       random_(random),
       acknowledged_(acknowledged) {}
@@ -32,6 +32,11 @@ Instances Selection::resolve(std::span<const Selector> selectors) {
       drawn_.push_back(selector);
   }
   for (const Selector& selector : selectors) {
+    const bool is_role = selector.kind == NodeKind::leader || selector.kind == NodeKind::follower;
+    if (is_role && selector.pick == Pick::all) {
+      add_in_each_group(selector.kind);
+      continue;
+    }
     for (const std::uint16_t number : numbers_for(selector)) add(selector, number);
   }
   return as_set(std::exchange(selected_, {}));
@@ -117,13 +122,33 @@ void Selection::add(const Selector& selector, std::uint16_t number) {
   }
 }
 
+// The units of a group may have different leaders, and a fault of each would take all three of its
+// controllers. So this selects one: the controller that leads most of the units, or fewest.
+void Selection::add_in_each_group(NodeKind role) {
+  for (const Group& group : schedule_.groups()) {
+    std::array<std::vector<TurbineId>, replicas_per_unit> led;  // by seat
+    for (const TurbineId unit : group.units()) {
+      led.at(executor_.leader_of(unit).value_or(0)).push_back(unit);
+    }
+    const auto count = [&](std::uint64_t seat) { return led.at(seat % replicas_per_unit).size(); };
+    const auto* const busiest = std::ranges::max_element(led, {}, &std::vector<TurbineId>::size);
+    auto seat = static_cast<std::uint64_t>(busiest - led.begin());
+    if (role == NodeKind::follower) {
+      const std::uint64_t drawn = random_.below(2);
+      seat += count(seat + 2 - drawn) < count(seat + 1 + drawn) ? 2 - drawn : 1 + drawn;
+    }
+    const auto [replica, host] = instance_of(busiest->front(), seat);
+    for (const TurbineId unit : group.units()) selected_.push_back({{unit, replica.index}, host});
+  }
+}
+
 Instance Selection::instance_of(TurbineId turbine, std::uint64_t nth_replica) {
   const auto index = static_cast<ReplicaIndex>(nth_replica % replicas_per_unit);
   return {NodeId::replica(turbine, index), executor_.hosts_of_unit(turbine)[index]};
 }
 
 void Selection::add_host(HostId host) {
-  std::ranges::copy_if(everyone_, std::back_inserter(selected_),
+  std::ranges::copy_if(all_parts_, std::back_inserter(selected_),
                        [host](Instance instance) { return instance.host == host; });
 }
 

@@ -13,11 +13,11 @@ namespace tidal::lab {
 // Resolves the selector lists of one firing. In a second list, `any` turbine is the one that the
 // first list drew, so that a cut of "leader:any" from "turbine:any" concerns a single unit.
 //
-// A replica means its instance on its present host. A host means every instance that it runs or may
-// come to run.
+// The result names parts of units, and not the nodes that run them. A replica means its instance on
+// its present host. A host means every instance that it runs or may come to run.
 class Selection {
  public:
-  Selection(const ArraySize& array, const Schedule& schedule, const Instances& everyone,
+  Selection(const ArraySize& array, const Schedule& schedule, const Instances& all_parts,
             Executor& executor, Random& random, TurbineId acknowledged);
 
   Instances resolve(std::span<const Selector> selectors);
@@ -28,12 +28,13 @@ class Selection {
   std::uint16_t draw(Selector::NodeKind kind);
   [[nodiscard]] bool is_out_of_use(HostId host) const;
   void add(const Selector& selector, std::uint16_t number);
+  void add_in_each_group(Selector::NodeKind role);
   Instance instance_of(TurbineId turbine, std::uint64_t nth_replica);
   void add_host(HostId host);
 
   const ArraySize& array_;
   const Schedule& schedule_;
-  const Instances& everyone_;
+  const Instances& all_parts_;
   Executor& executor_;
   Random& random_;
   TurbineId acknowledged_;

@@ -22,6 +22,7 @@ struct ArraySize {
   bool whole_gateways = false;
   NetworkIndex networks = 1;
   TurbineId turbines_per_station = 1;
+  TurbineId turbines_per_controller = 1;
 };
 
 struct Selector {
