@@ -78,6 +78,38 @@ Controller::Controller(const ControllerStart& start, std::span<const UnitStart> 
   }
 }
 
+Controller::Controller(const Controller& other)
+    : start_(other.start_),
+      self_(other.self_),
+      timetable_(other.timetable_),
+      distant_peers_(other.distant_peers_),
+      seat_clocks_(other.seat_clocks_),
+      cycle_(other.cycle_),
+      told_time_in_(other.told_time_in_),
+      early_time_frames_(other.early_time_frames_),
+      clock_(other.clock_),
+      links_(other.links_),
+      has_new_saves_(other.has_new_saves_),
+      save_outcome_(other.save_outcome_),
+      losing_records_(other.losing_records_),
+      lane_load_(other.lane_load_),
+      found_corrupt_(other.found_corrupt_),
+      earlier_branches_(other.earlier_branches_) {
+  for (const Member& theirs : other.members_) {
+    Member& member = members_.emplace_back(Member{.id = theirs.id, .is_saving = theirs.is_saving});
+    member.origin = std::make_shared<Origin>(*theirs.origin);
+    if (member.is_saving) saves_.push_back({member.id.unit, &member.origin->saving});
+    if (!theirs.replica) continue;
+    if (!theirs.is_awake && checksum_of(theirs.sealed) != theirs.checksum) {
+      found_corrupt_.push_back(member.id);
+      continue;
+    }
+    member.replica = std::make_unique<Replica>(*theirs.replica);
+    member.replica->use_endpoint(links_.endpoint());
+    seal(member);
+  }
+}
+
 void Controller::rebuild(Member& member, LocalTime now) {
   Origin& origin = *member.origin;
   const UnitStart& unit = origin.start;

@@ -43,7 +43,7 @@ class Controller {
  public:
   // The units are those in service of one group, in order. There is at least one.
   Controller(const ControllerStart& start, std::span<const UnitStart> units);
-  Controller(const Controller&) = delete;
+  Controller(const Controller& other);  // between wakes, for a test that tries many futures
   Controller& operator=(const Controller&) = delete;
 
   // See core/clock/node.hpp.

@@ -27,6 +27,10 @@ class Station {
   // They belong to the shell, which saves their states, and they outlive the station.
   Station(const NodeConfig& config, const StationStart& start,
           std::span<StationUnit* const> turbines);
+  // A copy that runs these copies of its turbines, for a test that tries many futures.
+  Station(const Station& other, std::span<StationUnit* const> turbines) : Station(other) {
+    turbines_.assign(turbines.begin(), turbines.end());
+  }
 
   // See core/clock/node.hpp. What the frame `waited` at its sender counts for the clock, but never
   // for the cycle's deadline.
@@ -52,6 +56,8 @@ class Station {
   void set_losing_records(bool losing);
 
  private:
+  Station(const Station&) = default;
+
   StationUnit* turbine_of(TurbineId unit);
 
   Timetable timetable_;

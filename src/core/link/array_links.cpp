@@ -20,6 +20,9 @@ ArrayLinks::ArrayLinks(NodeId self, Incarnation incarnation, Hash schedule, Dura
   relink(peers);
 }
 
+ArrayLinks::ArrayLinks(const ArrayLinks& other)
+    : self_(other.self_), node_(std::make_unique<NodeLinks>(*other.node_)), units_(other.units_) {}
+
 ArrayLinks::ArrayLinks(ArrayLinks&&) noexcept = default;
 ArrayLinks& ArrayLinks::operator=(ArrayLinks&&) noexcept = default;
 ArrayLinks::~ArrayLinks() = default;

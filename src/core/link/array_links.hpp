@@ -18,7 +18,9 @@ class ArrayLinks {
  public:
   ArrayLinks(NodeId self, Incarnation incarnation, Hash schedule, Duration cycle,
              std::span<const Peer> peers, Formats formats = {});
+  ArrayLinks(const ArrayLinks& other);
   ArrayLinks(ArrayLinks&& other) noexcept;
+  ArrayLinks& operator=(const ArrayLinks& other) { return *this = ArrayLinks{other}; }
   ArrayLinks& operator=(ArrayLinks&& other) noexcept;
   ~ArrayLinks();
 

@@ -58,6 +58,7 @@ class Replica {
   [[nodiscard]] std::span<const ReplicaLogEntry> log_entries() const { return output_.log; }
   void clear_log_entries() { output_.log.clear(); }
   void relink(const NodeConfig& config);
+  void use_endpoint(const Endpoint& endpoint) { endpoint_ = &endpoint; }  // in a copy of its node
   // Call between wakes, after changing the fingerprints of the hosted laws.
   void on_laws_changed();
   void set_losing_records(bool losing) { reporter_.set_losing_records(losing); }
