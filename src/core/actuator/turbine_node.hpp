@@ -2,9 +2,10 @@
 // control law and has no vote. spec/turbine-wire.md specifies what it does, for those who
 // build a real one, and plant/simulated_turbine.hpp attaches it to a model.
 //
-// Its station (core/group/station.hpp) wakes it once a cycle, to close the previous cycle, drive the
-// rotor and send the next sample. Commands are checked against the time at which they arrived, not
-// the time at which they are read. Whatever its station's clock does, it never opens a cycle twice.
+// Its station (core/group/station.hpp) wakes it once a cycle, to close the previous cycle, drive
+// the rotor and send the next sample. Commands are checked against the time at which they arrived,
+// not the time at which they are read. Whatever its station's clock does, it never opens a cycle
+// twice.
 //
 // The turbine's protection does not depend on that. At every wake, whether or not a cycle may be
 // opened, the rotor is driven, the overspeed switch is read and the watchdog counts.
@@ -205,8 +206,7 @@ void TurbineNode<Object>::receive(Row& row, const Arrival& arrival, NodeLinks& n
   // While pairs come, only they say who the replicas are. Any other assignment may be one that the
   // unit has given up (core/unit/reconfiguration.hpp).
   const bool has_pairs = actuator_.last_pair() + limits::watchdog_cycles >= woke_in_;
-  links_.defend_assignment(has_pairs ? std::optional{links_.assignment().since}
-                                        : std::nullopt);
+  links_.defend_assignment(has_pairs ? std::optional{links_.assignment().since} : std::nullopt);
   if (!links_.admit(row, arrival.at, node)) return;
   const Delivery* frame = &row.delivery;
   const auto* vote = std::get_if<Vote>(&frame->message);

@@ -9,7 +9,9 @@ namespace tidal {
 // It lies outside the replica, whose memory may be what has failed.
 struct Controller::Origin {
   // So that a flipped bit in the copy is never taken for what the disk holds.
-  [[nodiscard]] static Hash checksum_of(const DiskState& state) { return hash_of(state, rehearsal_format); }
+  [[nodiscard]] static Hash checksum_of(const DiskState& state) {
+    return hash_of(state, rehearsal_format);
+  }
 
   UnitStart start;  // its `disk` is the last state that was found or synced
   Hash disk_checksum{};
@@ -117,18 +119,19 @@ void Controller::rebuild(Member& member, LocalTime now) {
          "the copy of a replica's saved state is corrupt");
   // The replica counts its own lives in the lower half.
   const std::uint64_t life = std::uint64_t{origin.rebuilds++} << 32U;
-  member.replica = std::make_unique<Replica>(unit.config,
-                                           ReplicaStart{.life = life,
-                                                        .disk = unit.disk,
-                                                        .now = now,
-                                                        .laws = start_.laws,
-                                                        .guard = start_.guard,
-                                                        .hosted_laws = unit.hosted_laws,
-                                                        .first_law = unit.first_law,
-                                                        .disk_turn = start_.disk_turn,
-                                                        .build = start_.build,
-                                                        .holds_for_locks = start_.holds_for_locks},
-                                           links_.endpoint());
+  member.replica =
+      std::make_unique<Replica>(unit.config,
+                                ReplicaStart{.life = life,
+                                             .disk = unit.disk,
+                                             .now = now,
+                                             .laws = start_.laws,
+                                             .guard = start_.guard,
+                                             .hosted_laws = unit.hosted_laws,
+                                             .first_law = unit.first_law,
+                                             .disk_turn = start_.disk_turn,
+                                             .build = start_.build,
+                                             .holds_for_locks = start_.holds_for_locks},
+                                links_.endpoint());
   member.is_awake = true;
   take_note_of(member);
 }
@@ -345,8 +348,9 @@ bool Controller::is_catching_up() const {
 }
 
 bool Controller::is_assigned() const {
-  return std::ranges::any_of(
-      members_, [](const Member& member) { return member.replica && member.replica->is_assigned(); });
+  return std::ranges::any_of(members_, [](const Member& member) {
+    return member.replica && member.replica->is_assigned();
+  });
 }
 
 BranchCounts Controller::branches() const {

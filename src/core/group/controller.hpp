@@ -131,7 +131,7 @@ class Controller {
 
   NodeLinks links_;
   std::vector<Member> members_;
-  std::vector<UnitSave> saves_;  // that the shell is to write, or is writing
+  std::vector<UnitSave> saves_;                      // that the shell is to write, or is writing
   std::vector<std::shared_ptr<Origin>> saved_from_;  // keeps those alive if their unit is retired
   bool has_new_saves_ = false;
   std::optional<bool> save_outcome_;

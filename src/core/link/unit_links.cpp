@@ -73,7 +73,8 @@ Instance UnitLinks::node_of(NodeId peer) const {
 }
 
 RowHead UnitLinks::head() const {
-  return {.life = life_, .lead = lead_, .assignment = self_.is_monitor() ? Assignment{} : assignment_};
+  return {
+      .life = life_, .lead = lead_, .assignment = self_.is_monitor() ? Assignment{} : assignment_};
 }
 
 // ---- Lives ----

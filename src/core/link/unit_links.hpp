@@ -82,7 +82,7 @@ class UnitLinks {
     bool shares_zone = false;
     bool is_on_spare = false;
     bool initially_assigned = true;
-    bool is_listed = false;             // during `relink`
+    bool is_listed = false;              // during `relink`
     std::uint64_t sent_before_life = 0;  // the link's last sequence number when this life began
     // The rest is from its rows.
     Incarnation process{};

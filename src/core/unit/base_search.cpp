@@ -28,9 +28,7 @@ struct Origin {
 // The newest format of any gateway that has answered, or zero.
 Format format_of_gateways(const Outlook& replica) {
   for (const Format format : {rehearsal_format, newest_format, oldest_format}) {
-    const auto speaks_it = [&](NodeId gateway) {
-      return replica.speaks({gateway}, format);
-    };
+    const auto speaks_it = [&](NodeId gateway) { return replica.speaks({gateway}, format); };
     if (std::ranges::any_of(replica.topology.gateways, speaks_it)) return format;
   }
   return 0;
@@ -67,8 +65,7 @@ void send_offer(const BaseSearch::ProposedBase& base, const Outlook& replica, Ou
   for (const ReplicaIndex peer : replica.topology.peers) {
     if (peer == base.author) continue;
     const Instance to = replica.instance_of(peer);
-    outbox.post(to.node,
-                BaseOffer{base.state, wrap(base.key, replica, to), has_law, base.author});
+    outbox.post(to.node, BaseOffer{base.state, wrap(base.key, replica, to), has_law, base.author});
   }
 }
 
@@ -203,8 +200,7 @@ void BaseSearch::on_offer(ReplicaIndex from, const BaseOffer& offer, const Outlo
                         replica.build.formats.speaks(state.configuration().format) &&
                         contains(replica.build.laws, state.law.fingerprint) == offer.has_law;
   if (!can_step || state.seated.since != replica.assignment().since) return;
-  const auto key =
-      unwrap(offer.wrapped_key, state.note_key, replica, replica.instance_of(from));
+  const auto key = unwrap(offer.wrapped_key, state.note_key, replica, replica.instance_of(from));
   if (key) offered = {offer.author, state, *key, hash_of(state), offer.author == from};
 }
 

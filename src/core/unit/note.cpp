@@ -56,8 +56,7 @@ Tag wrap(const NoteKey& key, const Outlook& replica, Instance peer) {
   return exclusive_or(key, replica.secrets(peer, id_of(key))[0]);
 }
 
-std::optional<NoteKey> unwrap(const Tag& wrapped, Hash id, const Outlook& replica,
-                              Instance peer) {
+std::optional<NoteKey> unwrap(const Tag& wrapped, Hash id, const Outlook& replica, Instance peer) {
   for (const Tag& secret : replica.secrets(peer, id)) {
     const NoteKey key = exclusive_or(wrapped, secret);
     if (id_of(key) == id) return key;

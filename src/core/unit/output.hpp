@@ -17,8 +17,7 @@ namespace tidal {
 
 // ---- Messages ----
 
-using Recipients =
-    Bounded<NodeId, std::max(limits::gateways, limits::spares)>;
+using Recipients = Bounded<NodeId, std::max(limits::gateways, limits::spares)>;
 
 // Messages wait here until the end of the replica's turn in a wake.
 class Outbox {

@@ -75,8 +75,7 @@ std::optional<Configuration> best_spare_for(const Outlook& replica, ReplicaIndex
     if (std::exchange(wanted.assignment.hosts[moved], spare) == spare) continue;
     if (!can_move(replica, moved, wanted.assignment.hosts)) continue;
     const bool is_free = !replica.links.shares_a_zone(instance_of(moved, wanted), survivor);
-    if (is_free && replica.links.shares_a_zone(instance_of(moved, wanted), silent))
-      return wanted;
+    if (is_free && replica.links.shares_a_zone(instance_of(moved, wanted), silent)) return wanted;
     std::optional<Configuration>& first = is_free ? in_free_zone : in_used_zone;
     if (!first) first = wanted;
   }

@@ -381,7 +381,8 @@ Outlook Replica::outlook(LocalTime now) const {
       is_assigned_ ? confirmed_.is_reintegrated() : confirmed_.has_caught_up(persister_.saved());
   const bool is_healthy =
       is_ready && is_synchronized() && is_deciding() && !persister_.is_failing();
-  return {topology_, build_, *endpoint_, links_, heard_, persister_, sample_, now, cycle_, clock_state_, is_healthy};
+  return {topology_, build_, *endpoint_, links_,       heard_,    persister_,
+          sample_,   now,    cycle_,     clock_state_, is_healthy};
 }
 
 // A leader without new entries is still the leader, unless its peers are going on without it.
@@ -412,7 +413,8 @@ constexpr std::size_t most_log_entries =
 // The guess counts only when the entire array starts. It keeps array time from going back behind
 // anything on this disk, or any cycle that was confirmed, even if the turbine has lost its own
 // disk.
-ArrayTime first_guess(const Timetable& timetable, const std::optional<DiskState>& found, LocalTime now) {
+ArrayTime first_guess(const Timetable& timetable, const std::optional<DiskState>& found,
+                      LocalTime now) {
   const DiskState disk = found.value_or(DiskState{});
   const SetpointState& saved = disk.setpoint_state;
   const Cycle latest = std::max(

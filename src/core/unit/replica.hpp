@@ -1,6 +1,6 @@
 // One of a turbine's three replicas, which together are its *unit*. The *array* is the farm of
-// all units, and operators reach them through *gateways*. A replica has no clock and no links of its
-// own: its group's Controller hands it rows and the time. docs/glossary.md has the other terms.
+// all units, and operators reach them through *gateways*. A replica has no clock and no links of
+// its own: its group's Controller hands it rows and the time. docs/glossary.md has the other terms.
 //
 // It wakes once in each cycle, whatever has failed, and does the same each time:
 //
@@ -33,7 +33,7 @@ struct ReplicaStart {
   Laws laws;  // they outlive the replica, as do the hosted ones
   Guard guard = unguarded;
   std::span<const HostedLaw> hosted_laws;
-  Hash first_law{};  // of a unit that has never run; by default the first of `laws`
+  Hash first_law{};            // of a unit that has never run; by default the first of `laws`
   std::uint8_t disk_turn = 0;  // see Replica::awaits_disk_turn
   Build build;
   bool holds_for_locks = true;  // see seal.hpp. False only in a rig that has no gateway

@@ -1,5 +1,5 @@
-// The messages that a replica sends outside its unit, each on a fixed period: reports to gateways and
-// spare hosts.
+// The messages that a replica sends outside its unit, each on a fixed period: reports to gateways
+// and spare hosts.
 #pragma once
 
 #include <cstdint>

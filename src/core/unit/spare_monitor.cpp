@@ -127,9 +127,7 @@ LocalTime SpareMonitor::advance(LocalTime now) {
   return now + period_cycles * config_.cycle_length;
 }
 
-std::optional<Datagram> SpareMonitor::transmit(LocalTime now) {
-  return links_.transmit(now);
-}
+std::optional<Datagram> SpareMonitor::transmit(LocalTime now) { return links_.transmit(now); }
 
 HostId SpareMonitor::host_of(NodeId replica) const {
   return links_.assignment(replica.unit).hosts[replica.index];

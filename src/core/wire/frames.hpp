@@ -264,8 +264,9 @@ struct BaseOffer {
 };
 
 // A run's base would be ahead of the unit's time. So a replica asks the turbine to raise the unit's
-// lead over its group's clock, from the one cycle to the other. The replicas learn the new lead from
-// the turbine's rows, and no other unit notices. It counts only while the turbine is near `from`.
+// lead over its group's clock, from the one cycle to the other. The replicas learn the new lead
+// from the turbine's rows, and no other unit notices. It counts only while the turbine is near
+// `from`.
 struct Leap {
   Cycle from;
   Cycle to;

@@ -11,14 +11,14 @@ namespace tidal {
 
 // What a unit says of itself before each of its messages.
 struct RowHead {
-  std::uint64_t life = 0;  // rises each time that the unit's replica starts anew in one process
-  Duration lead{};         // of the unit's time over its node's clock, in whole cycles
+  std::uint64_t life = 0;      // rises each time that the unit's replica starts anew in one process
+  Duration lead{};             // of the unit's time over its node's clock, in whole cycles
   bool is_unreserved = false;  // no cycle may be opened by this time; see reserved_cycles.hpp
   Assignment assignment;       // blank from a monitor
 };
 
 // A head and its message may take this much. With that, any row fits a frame of its own.
-inline constexpr std::size_t row_bytes = limits::frame_bytes - 120;
+inline constexpr std::size_t row_bytes = limits::frame_bytes - 95;
 // Of that, the message has this much, besides the byte that says its kind.
 inline constexpr std::size_t message_bytes = row_bytes - max_encoded_bytes<RowHead>() - 1;
 
@@ -34,7 +34,7 @@ struct Delivery {
   bool overtaken = false;    // a later frame of the sender's has been delivered already
   bool follows_gap = false;  // the sender's frame before this one has not arrived
   bool is_from_learner = false;
-  Formats formats;  // that the sender speaks
+  Formats formats;        // that the sender speaks
   HostId host = no_host;  // the sender's
   std::uint64_t sequence = 0;
   std::uint64_t echoed_sequence = 0;

@@ -429,7 +429,8 @@ std::optional<Datagram> Gateway::transmit(LocalTime now) {
     if (view_.numbers().is_retired(unsent.to.unit)) continue;
     if (confirms && !witness_.is_confirming(unsent.to.unit, now)) continue;
     const LocalTime until = confirms ? std::min(unsent.until, now + cycles(1)) : unsent.until;
-    std::visit([&](const auto& message) { links_.post(unsent.to, message, until); }, unsent.message);
+    std::visit([&](const auto& message) { links_.post(unsent.to, message, until); },
+               unsent.message);
   }
   outbox_.clear();
   return links_.transmit(now);
