@@ -13,6 +13,7 @@ injected fault, usually of `scenarios/calm.toml`.
 [bugs](bugs/README.md) has one short file for each bug, open or fixed. [bugs-changed-tests](bugs-changed-tests.md) is a second reading of the tests that those fixes changed.
 
 **The protocol**
+- [groups](groups.md): one clock, one set of links and one process for up to 50 units
 - [prior-art](prior-art.md): what we took from TTP/C, FlexRay and TTEthernet, and what we left
 - [agreement](agreement.md): consensus without a log or elections, among replicas that forget
 - [deputies](deputies.md): one replica commanding alone, within what the majority has already agreed
