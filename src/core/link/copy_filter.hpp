@@ -13,6 +13,7 @@
 #include <array>
 
 #include "core/link/packer.hpp"
+#include "core/wire/header.hpp"
 
 namespace tidal {
 

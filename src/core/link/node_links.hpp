@@ -1,13 +1,14 @@
 // One node's end of all its links. Its units post rows here, and get the rows that have arrived for
-// them. It packs rows into frames, which its Endpoint authenticates.
+// them. It packs rows into frames, which its Endpoint authenticates. whole_rows.hpp has the layout
+// of a frame.
 #pragma once
 
 #include <memory>
 #include <optional>
 #include <span>
 
-#include "core/base/working_set.hpp"
 #include "core/base/hash.hpp"
+#include "core/base/working_set.hpp"
 #include "core/wire/row.hpp"
 
 namespace tidal {
@@ -29,14 +30,25 @@ struct Posting {
   // Within a unit, the unit's format: the row is then in no older one, whatever the peer supports.
   std::optional<Format> unit_format{};
   bool twice = false;
-  bool after_save = false;                // see Replica::answer_with_save
-  bool needs_synchronized_clock = false;  // or else it is dropped as it would leave (P5)
+  bool after_save = false;                 // see Replica::answer_with_save
+  bool needs_synchronized_clock = false;   // or else it is dropped as it would leave (P5)
   LocalTime not_after = LocalTime::max();  // likewise
+};
+
+// The rows that were posted and never sent, counted once for each recipient.
+struct RowCounts {
+  std::uint64_t withheld_unsynchronized = 0;
+  std::uint64_t overflowed = 0;   // the node had no room to queue them
+  std::uint64_t over_budget = 0;  // their link had no room in their cycle
 };
 
 class NodeLinks {
  public:
   NodeLinks(const LinksStart& start, std::span<const Peer> peers);
+  NodeLinks(const NodeLinks& other);  // for tests. The copy may allocate later
+  NodeLinks(NodeLinks&& other) noexcept;
+  NodeLinks& operator=(const NodeLinks& other);
+  NodeLinks& operator=(NodeLinks&& other) noexcept;
   ~NodeLinks();
 
   // Applies new keys or a new plan. A link that remains keeps its state.
@@ -44,7 +56,8 @@ class NodeLinks {
 
   // ---- Receiving ----
 
-  // Checks a frame, and returns null if it is dropped. The result is valid until the next `open`.
+  // Checks a frame, and returns null if it is dropped. The result is valid until the next `open`,
+  // and `bytes` must last while its rows are read. Its message is a Challenge or TimeOnly.
   const Delivery* open(Bytes bytes, LocalTime arrived);
   // That frame's rows in turn, and then null. Each is of a unit in service of that link's group.
   // The caller may change a row, which is valid until the next call. It may also post meanwhile.
@@ -64,6 +77,7 @@ class NodeLinks {
 
   [[nodiscard]] const Endpoint& endpoint() const;
   [[nodiscard]] const Traffic& traffic() const;
+  [[nodiscard]] const RowCounts& row_counts() const;
 
   // What must not change while the node sleeps, and what each wake uses.
   void add_regions(Regions& regions);

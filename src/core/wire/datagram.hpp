@@ -25,10 +25,11 @@ struct Datagram {
   NodeId to;
   Address address;
   Bytes bytes;
-  HostId host = no_host;    // of `to`
-  bool twice = false;       // a second copy is to follow, in a datagram of its own
-  bool after_save = false;  // see Replica::answer_with_save
-  Duration may_wait{};      // for other frames to share its envelope
+  HostId host = no_host;     // of `to`
+  bool twice = false;        // a second copy is to follow, in a datagram of its own
+  bool after_save = false;   // see Replica::answer_with_save
+  Duration may_wait{};       // for other frames to share its envelope
+  bool has_command = false;  // one of its rows is a vote with a ballot
 };
 
 struct Traffic {

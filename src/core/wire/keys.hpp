@@ -70,6 +70,9 @@ struct Peer {
   // monitor, all rows count as unit 0's.
   Group group{};
   LinkBudget budget{};  // of what this end sends
+  // For tests that lose, delay or forge one kind of message. This end then sends every row whole,
+  // in a frame of its own, and has no budget.
+  bool sends_rows_singly = false;
 
   [[nodiscard]] Instance instance() const { return {id, host}; }
   [[nodiscard]] bool has_sealed(Bytes bytes, const Tag& tag) const {

@@ -3,7 +3,7 @@
 #include <netinet/in.h>
 
 #include "core/link/envelope.hpp"
-#include "core/wire/endpoint.hpp"
+#include "core/wire/header.hpp"
 #include "lab/drill/threads.hpp"
 #include "os/clocks.hpp"
 
