@@ -59,6 +59,19 @@ bool Reporter::is_report_due(const Outlook& replica) {
   return staggered_cycle(replica) % limits::report_period_cycles == 0;
 }
 
+// With the most signals, a row has room for only one recorded cycle.
+static void post_signals(const Recipients& to, const SignalReport& report, Outbox& outbox) {
+  static_assert(max_encoded_bytes<SignalReport>() - max_encoded_bytes<SignalValues>() <=
+                message_bytes);
+  if (!report.recorded.full() || Encoded{report}.bytes().size() <= message_bytes)
+    return outbox.post(to, report);
+  for (const SignalValues& values : report.recorded) {
+    SignalReport part{.latest = report.latest};
+    part.recorded.push_back(values);
+    outbox.post(to, part);
+  }
+}
+
 void post_report(const Recipients& to, const Report& report, Outbox& outbox) {
   constexpr std::size_t room_bytes = limits::frame_bytes - envelope_bytes - 1;
   constexpr std::size_t entries_that_fit = 7;
@@ -121,7 +134,7 @@ void Reporter::send_reports(const Outlook& replica, const DecidedSummary& decide
   black_box_entries_.clear();
   if (std::exchange(has_signals_, false)) {
     signals_.latest.outputs = decided.actuation.further;
-    outbox.post(replica.topology.gateways, signals_);
+    post_signals(replica.topology.gateways, signals_, outbox);
     signals_.recorded.clear();
   }
   links_.silent_networks = {};
