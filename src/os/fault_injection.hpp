@@ -122,7 +122,7 @@ struct alignas(64) FaultControls {
   std::atomic<bool> next_build;
 
   // These take effect at once.
-  std::atomic<SensorFault> sensor_fault;
+  std::array<std::atomic<SensorFault>, limits::units_per_group> sensor_faults;  // as `units_led`
   std::atomic<Babbling> babbling;
   std::atomic<DiskFault> disk_fault;
   std::atomic<Duration> disk_delay;  // added to each sync

@@ -118,6 +118,12 @@ class TurbineNode : public StationUnit {
     return state;
   }
 
+  // A device may take a while to come up. Until then its turbine sits out its station's wakes.
+  [[nodiscard]] bool is_ready() {
+    if constexpr (requires { &Object::is_ready; }) return object_.is_ready();
+    return true;
+  }
+
   Object& object() { return object_; }
   BlackBox& black_box() { return black_box_; }  // for its shell to store
 
@@ -203,6 +209,7 @@ TurbineNode<Object>::TurbineNode(const NodeConfig& node_config, const TurbineSta
 
 template <ControlledObject Object>
 void TurbineNode<Object>::receive(Row& row, const Arrival& arrival, NodeLinks& node) {
+  if (!is_ready()) return;
   // While pairs come, only they say who the replicas are. Any other assignment may be one that the
   // unit has given up (core/unit/reconfiguration.hpp).
   const bool has_pairs = actuator_.last_pair() + limits::watchdog_cycles >= woke_in_;
@@ -242,6 +249,7 @@ void TurbineNode<Object>::raise_lead(Duration lead, ArrayTime now) {
 
 template <ControlledObject Object>
 bool TurbineNode<Object>::advance(const Moment& moment, LocalTime due, NodeLinks& node) {
+  if (!is_ready()) return false;
   const LocalTime now = moment.now;
   // Within the clocks' bound a cycle counts as one, or drift would end ride-through a cycle early.
   const Timing& timing = timetable_.timing;

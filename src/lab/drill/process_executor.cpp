@@ -32,16 +32,18 @@ Instances lanes_of(const Instances& instances) {
 
 std::optional<ReplicaIndex> ProcessExecutor::leader_of(TurbineId turbine) {
   const UnitHosts hosts = hosts_of_unit(turbine);
+  const TurbineId first = parts_.last_plan.units[turbine].group.first;
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    const Instance replica{{turbine, index}, hosts[index]};
+    const Instance replica{{first, index}, hosts[index]};
     const os::FaultControls& controls = parts_.lab.controls(replica);
     const bool halted =
         controls.held_by != 0 || (armed_.contains(replica) && !controls.stop_before_command);
-    if (controls.leading && !halted) return index;
+    if ((controls.units_led >> (turbine - first) & 1U) != 0 && !halted) return index;
   }
   return std::nullopt;
 }
 
+// While a group moves, this names the host that its first units have moved to.
 UnitHosts ProcessExecutor::hosts_of_unit(TurbineId turbine) {
   UnitHosts hosts{};
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
@@ -49,7 +51,7 @@ UnitHosts ProcessExecutor::hosts_of_unit(TurbineId turbine) {
     const auto rank = [&](Instance each) {
       return std::pair{parts_.lab.controls(each).assigned_since.load(), each.host == first};
     };
-    const NodeId node{turbine, index};
+    const NodeId node = parts_.last_plan.node_of(NodeId{turbine, index});
     const std::span instances{std::ranges::lower_bound(parts_.everyone, node, {}, &Instance::node),
                               std::ranges::upper_bound(parts_.everyone, node, {}, &Instance::node)};
     hosts[index] = std::ranges::max(instances, {}, rank).host;
@@ -108,10 +110,11 @@ void ProcessExecutor::start(const Instances& instances, DiskFate disk) {
   }
   pool_.for_each(instances, [&](Instance each) {
     parts_.lab.controls(each).held_by = 0;
-    // A plant is started through its first turbine, so that its disk is damaged only once.
+    // A plant is started through its first group, so that its disk is damaged only once.
     if (each.node.is_turbine() && !contains(processes, each)) return;
     if (!each.node.is_replica() && !each.node.is_turbine()) return parts_.supervisor.restart(each);
     parts_.lab.controls(each).leading = false;
+    parts_.lab.controls(each).units_led = 0;
     parts_.supervisor.restart(each, [&disks = parts_.disks, &supervisor = parts_.supervisor, each,
                                      disk, killed_at = killed_at_.at(each)] {
       disks.apply(each, supervisor.store_file(each), disk, killed_at);
@@ -142,8 +145,9 @@ void ProcessExecutor::disarm(Instance replica) {
   if (const auto process = parts_.supervisor.pid_of(replica)) await_stop(*process);
 }
 
-void ProcessExecutor::flip_state_bit(Instance instance, std::size_t bit, bool anywhere) {
-  os::FaultControls& controls = parts_.lab.controls(instance);
+void ProcessExecutor::flip_state_bit(Instance controller, TurbineId unit, std::size_t bit, bool anywhere) {
+  os::FaultControls& controls = parts_.lab.controls(controller);
+  controls.flipped_unit = unit;
   controls.flipped_bit = static_cast<std::uint32_t>(bit);
   controls.flips_anywhere = anywhere;
   ++controls.flips;
@@ -172,7 +176,8 @@ void ProcessExecutor::set_disk(Instance instance, const DiskTrouble& trouble) {
 }
 
 void ProcessExecutor::set_sensor(TurbineId turbine, SensorFault fault) {
-  parts_.lab.controls({NodeId::turbine(turbine)}).sensor_fault = fault;
+  const TurbineId first = parts_.last_plan.units[turbine].group.first;
+  parts_.lab.controls({NodeId::turbine(first)}).sensor_faults.at(turbine - first) = fault;
 }
 
 // An ordinary hog runs on every core that the node can use. One that steals slows only the node's

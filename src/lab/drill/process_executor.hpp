@@ -47,7 +47,7 @@ class ProcessExecutor final : public Executor {
   void set_build(Instance instance, Formats build) override {
     parts_.lab.controls(instance).next_build = build == next_build;
   }
-  void flip_state_bit(Instance instance, std::size_t bit, bool anywhere) override;
+  void flip_state_bit(Instance controller, TurbineId unit, std::size_t bit, bool anywhere) override;
 
   void set_links(const LinkTable& links) override { parts_.link_faults.set_links(links, pool_); }
   void step_clock(Instance instance, Duration step) override;

@@ -7,35 +7,39 @@
 #include <memory>
 #include <mutex>
 
-#include "os/shell/shell.hpp"
-#include "os/this_build.hpp"
+#include "os/shell/programs.hpp"
 
 namespace tidal::os {
 
 // What a plant gives each of its turbines at the start.
 struct TurbineSetting {
-  const NodeArgs& node;
+  const NodeConfig& config;
   const PlantArgs& plant;
+  Incarnation incarnation{};  // these two are its group's
+  LocalTime now;
   std::optional<TurbineDiskState> found;
   std::uint64_t energy_j = 0;
   RetainedProof& retained;
-  Port& port;
-  const ChildContext& context;
+  const FaultControls* controls = nullptr;  // only in a drill
 };
 
-// Its station wakes it, and the main thread saves its state.
+// Its group's Station wakes it, and the main thread saves its state.
 class HostedTurbine {
  public:
   HostedTurbine(const HostedTurbine&) = delete;
   HostedTurbine& operator=(const HostedTurbine&) = delete;
   virtual ~HostedTurbine() = default;
 
-  [[nodiscard]] TrueTime due() const { return due_; }
   [[nodiscard]] TurbineId id() const { return id_; }
+  // Null if it takes no part in its group. The next three are then never called.
+  virtual StationUnit* unit() { return nullptr; }
 
-  virtual void prepare() = 0;
-  virtual void deliver(const UnpackedFrame& frame, TrueTime at) = 0;
-  void wake(Semaphore& saver) { due_ = advance(saver); }
+  // Before each wake. Returns whether the turbine is ready for it.
+  virtual bool prepare() { return false; }
+  // After the wake, and before the shell records or sends anything.
+  virtual void retain_proof() {}
+  // After the frames have left. Returns whether its state must be saved at once.
+  virtual bool hand_over() { return false; }
 
   // These are for the main thread.
   [[nodiscard]] virtual SavedTurbine to_save() const = 0;
@@ -52,48 +56,57 @@ class HostedTurbine {
   explicit HostedTurbine(TurbineId id) : id_(id) {}
 
  private:
-  virtual TrueTime advance(Semaphore& saver) = 0;  // returns when it is next due
-
   TurbineId id_;
-  TrueTime due_;
 };
 
 template <ControlledObject Object>
 class HostedTurbineOf final : public HostedTurbine {
  public:
   HostedTurbineOf(const TurbineSetting& setting, Object object)
-      : HostedTurbine(setting.node.node_config.self.unit),
-        self_(setting.node.node_config.self),
-        port_(setting.port),
-        shell_(setting.node, setting.context.ring(setting.node.records), setting.context),
-        turbine_(setting,
-                 {.incarnation = shell_.first_incarnation(),
-                  .now = shell_.now(),
-                  .sync = setting.node.sync,
+      : HostedTurbine(setting.config.self.unit),
+        retained_(setting.retained),
+        turbine_(setting.config,
+                 {.incarnation = setting.incarnation,
+                  .now = setting.now,
                   .disk_state = setting.found,
                   .retained = setting.retained.read(),
-                  .first_cycle = setting.plant.first_cycle,
-                  .formats = these_formats(shell_.controls())},
+                  .first_cycle = setting.plant.first_cycle},
                  std::move(object)),
         energy_j_(setting.energy_j),
         to_save_{id(), turbine_.disk_state()} {
+    if (setting.controls != nullptr) {
+      sensor_fault_ = &setting.controls->sensor_faults.at(id() - setting.config.group.first);
+    }
+    retained_.write(turbine_.proof());
     turbine_.object().set_energy_j(setting.energy_j);
     batch_.entries.reserve(batch_entries);
     if (measurements() > 0) batch_.signals.reserve(batch_entries);
   }
 
-  void prepare() override {
+  StationUnit* unit() override { return &turbine_; }
+
+  bool prepare() override {
     if constexpr (requires { &Object::set_sensor_fault; }) {
-      if (const FaultControls* controls = shell_.controls()) {
-        turbine_.object().set_sensor_fault(controls->sensor_fault);
-      }
+      if (sensor_fault_ != nullptr) turbine_.object().set_sensor_fault(*sensor_fault_);
     }
     turbine_.on_saved(saved_);
-    shell_.prepare(turbine_);
+    is_ready_ = turbine_.is_ready();
+    return is_ready_;
   }
 
-  void deliver(const UnpackedFrame& frame, TrueTime at) override {
-    if (!shell_.is_retired() && is_ready()) shell_.deliver(turbine_, frame, at);
+  void retain_proof() override { retained_.write(turbine_.proof()); }
+
+  // If another thread holds a lock just now, this tries again in the next cycle.
+  bool hand_over() override {
+    if (!is_ready_) return false;
+    energy_j_ = turbine_.object().energy_j();
+    if (const std::unique_lock lock{batch_mutex_, std::try_to_lock}) {
+      starts_anew_ |= turbine_.black_box().hand_over(batch_);
+    }
+    const std::unique_lock lock{mutex_, std::try_to_lock};
+    if (!lock) return false;
+    const TurbineDiskState before = std::exchange(to_save_.state, turbine_.disk_state());
+    return to_save_.state.differs_urgently_from(before) || turbine_.awaits_save();
   }
 
   [[nodiscard]] SavedTurbine to_save() const override {
@@ -106,7 +119,6 @@ class HostedTurbineOf final : public HostedTurbine {
   [[nodiscard]] std::uint64_t energy_j() const override { return energy_j_; }
 
   void shut_down() override {
-    shell_.record_totals(turbine_.traffic(), true_now());
     to_save_.state = turbine_.final_disk_state();
     const std::scoped_lock lock{batch_mutex_};
     batch_.entries.reserve(BlackBox::max_kept + batch_entries);
@@ -133,67 +145,13 @@ class HostedTurbineOf final : public HostedTurbine {
 
  private:
   static constexpr std::size_t batch_entries = 128;
-  // Retired turbines are still visited, so that a thread with no others notices termination.
-  static constexpr Duration idle_period = 100ms;
-
-  // Retains each change of the latch before the shell can record it or send it. Its station's port
-  // follows its links.
-  class RetainingTurbine : public TurbineNode<Object> {
-   public:
-    RetainingTurbine(const TurbineSetting& setting, const TurbineStart& start, Object object)
-        : TurbineNode<Object>(setting.node.node_config, start, std::move(object)),
-          retained_(setting.retained),
-          links_(setting.port.links()) {
-      retained_.write(this->proof());
-      links_.relink(setting.node.node_config.self, setting.node.node_config.peers);
-    }
-
-    void relink(const NodeConfig& node_config) {
-      TurbineNode<Object>::relink(node_config);
-      links_.relink(node_config.self, node_config.peers);
-    }
-
-    Wake advance(LocalTime now) {
-      const Wake wake = TurbineNode<Object>::advance(now);
-      retained_.write(this->proof());
-      return wake;
-    }
-
-   private:
-    RetainedProof& retained_;
-    LinkLayer& links_;
-  };
 
   std::size_t measurements() { return turbine_.object().instruments().measurements_per_sample(); }
 
-  // A device may take a while to come up. Its turbine's first wake waits for that.
-  bool is_ready() {
-    if constexpr (requires { &Object::is_ready; }) return turbine_.object().is_ready();
-    return true;
-  }
-
-  TrueTime advance(Semaphore& saver) override {
-    if (shell_.is_retired() || !is_ready()) return true_now() + idle_period;
-    shell_.add(port_.links().take_counts(self_));
-    const TrueTime next = shell_.advance(turbine_).at;
-    shell_.transmit(turbine_, std::bind_front(&Port::put, &port_, self_));
-    energy_j_ = turbine_.object().energy_j();
-
-    // If the saving thread holds the lock just now, try again in the next cycle.
-    if (const std::unique_lock lock{mutex_, std::try_to_lock}) {
-      const TurbineDiskState before = std::exchange(to_save_.state, turbine_.disk_state());
-      if (to_save_.state.differs_urgently_from(before) || turbine_.awaits_save()) saver.post();
-    }
-    if (const std::unique_lock lock{batch_mutex_, std::try_to_lock}) {
-      starts_anew_ |= turbine_.black_box().hand_over(batch_);
-    }
-    return next;
-  }
-
-  NodeId self_;
-  Port& port_;
-  NodeShell shell_;
-  RetainingTurbine turbine_;
+  RetainedProof& retained_;
+  const std::atomic<SensorFault>* sensor_fault_ = nullptr;
+  TurbineNode<Object> turbine_;
+  bool is_ready_ = false;
   std::atomic<Cycle> saved_;
   std::atomic<std::uint64_t> energy_j_;
   mutable std::mutex mutex_;  // guards `to_save_`

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cerrno>
+#include <deque>
 #include <fstream>
 #include <functional>
 #include <map>
@@ -14,7 +15,7 @@
 #include "core/link/station_schedule.hpp"
 #include "os/launch_args.hpp"
 #include "os/realtime.hpp"
-#include "os/shell/hosted_turbine.hpp"
+#include "os/shell/hosted_group.hpp"
 #include "os/shell/programs.hpp"
 #include "os/shell/recording_store.hpp"
 #include "os/store.hpp"
@@ -94,8 +95,8 @@ class MeterFile {
   std::ofstream file_;
 };
 
-// The turbines of one I/O station, and the port that they share. Either of two real-time threads
-// may wake it.
+// The turbines of one I/O station, in their groups, and the port that they share. Either of two
+// real-time threads may wake it.
 class HostedStation {
  public:
   HostedStation(const NodeConfig& first, std::size_t turbines, const LabMemory* lab)
@@ -104,7 +105,7 @@ class HostedStation {
               turbines * Port::delayed_for_a_turbine) {}
 
   [[nodiscard]] Port& port() { return port_; }
-  void add(HostedTurbine& turbine) { turbines_.push_back(&turbine); }
+  void add(HostedGroup& group) { groups_.push_back(&group); }
 
   [[nodiscard]] TrueTime due() const { return due_; }
 
@@ -118,17 +119,19 @@ class HostedStation {
  private:
   void wake(Inboxes& inboxes, Semaphore& saver) {
     const TrueTime began = true_now();
-    for (HostedTurbine* turbine : turbines_) turbine->prepare();
+    for (HostedGroup* group : groups_) group->prepare();
     port_.read_fresh(inboxes, [this](const UnpackedFrame& frame, TrueTime at) {
-      (*std::ranges::lower_bound(turbines_, frame.to.unit, {}, &HostedTurbine::id))
-          ->deliver(frame, at);
+      (*std::ranges::lower_bound(groups_, frame.to, {}, &HostedGroup::id))->deliver(frame, at);
     });
-    for (HostedTurbine* turbine : turbines_) {
-      if (turbine->due() <= began) turbine->wake(saver);
+    for (HostedGroup* group : groups_) {
+      if (group->due() <= began) group->wake();
     }
     schedule_.note_wake(true_now() - began, began - std::exchange(last_wake_, began));
     port_.flush();
-    const TrueTime next = schedule_.next_wake(turbines_, &HostedTurbine::due);
+    bool must_save = false;
+    for (HostedGroup* group : groups_) must_save |= group->hand_over();
+    if (must_save) saver.post();
+    const TrueTime next = schedule_.next_wake(groups_, &HostedGroup::due);
     due_ = port_.is_flooded() ? std::min(next, true_now() + timing_.tick()) : next;
   }
 
@@ -137,7 +140,7 @@ class HostedStation {
   StationSchedule schedule_{timing_};
   TrueTime last_wake_;
   Port port_;
-  std::vector<HostedTurbine*> turbines_;  // sorted
+  std::vector<HostedGroup*> groups_;  // sorted
   std::atomic<TrueTime> due_;
 };
 
@@ -189,16 +192,18 @@ void add_backups(VisitsByCore& visits_by_core) {
   }
 }
 
-// Opens the station, on this turbine's core, if the turbine is its first.
-HostedStation& station_of(const NodeArgs& turbine, const PlantArgs& plant,
+// Opens the station, on this group's core, if the group is its first.
+HostedStation& station_of(const NodeArgs& group, const PlantArgs& plant,
                           const ChildContext& context, std::map<Address, HostedStation>& stations,
                           VisitsByCore& visits_by_core) {
-  const Address address = turbine.node_config.address;
+  const Address address = group.units.front().address;
   if (!stations.contains(address)) {
-    const auto turbines = std::ranges::count(
-        plant.turbines, address, [](const NodeArgs& each) { return each.node_config.address; });
-    stations.try_emplace(address, turbine.node_config, turbines, context.lab());
-    visits_by_core[turbine.core].push_back({&stations.at(address)});
+    std::size_t turbines = 0;
+    for (const NodeArgs& each : plant.stations) {
+      if (each.units.front().address == address) turbines += each.units.size();
+    }
+    stations.try_emplace(address, group.units.front(), turbines, context.lab());
+    visits_by_core[group.core].push_back({&stations.at(address)});
   }
   return stations.at(address);
 }
@@ -241,8 +246,8 @@ void save_meters(const HostedTurbines& turbines, MeterFile& meters) {
 void run_turbines(const ChildContext& context, const TurbineMaker& make) {
   catch_termination();
   const auto args = context.args<PlantArgs>();
-  // In a drill, the plant's disk has the faults of its first turbine.
-  const Instance first{args.turbines.front().node_config.self};
+  // In a drill, the plant's disk has the faults of its first group.
+  const Instance first = args.stations.front().self();
   FaultControls* controls = context.lab() != nullptr ? &context.lab()->controls(first) : nullptr;
   PlantStore store{args.data_folder, args.first_count, controls};
   MeterFile meters{args.data_folder};
@@ -250,13 +255,21 @@ void run_turbines(const ChildContext& context, const TurbineMaker& make) {
 
   std::map<Address, HostedStation> stations;
   HostedTurbines turbines;
+  std::deque<HostedGroup> groups;
   VisitsByCore visits_by_core;
-  for (const NodeArgs& turbine : args.turbines) {
-    const TurbineId id = turbine.node_config.self.unit;
-    HostedStation& station = station_of(turbine, args, context, stations, visits_by_core);
-    turbines.push_back(make({turbine, args, store.found(id), meters.energy_j(id), retained.of(id),
-                             station.port(), context}));
-    station.add(*turbines.back());
+  for (const NodeArgs& node : args.stations) {
+    HostedGroup& group = groups.emplace_back(node, context);
+    for (const NodeConfig& config : node.units) {
+      const TurbineId id = config.self.unit;
+      const NodeShell& shell = group.shell();
+      turbines.push_back(make({config, args, shell.first_incarnation(), shell.now(), store.found(id),
+                               meters.energy_j(id), retained.of(id), shell.controls()}));
+      group.add(*turbines.back());
+    }
+    if (group.is_empty()) continue;
+    HostedStation& station = station_of(node, args, context, stations, visits_by_core);
+    group.start(node, station.port());
+    station.add(group);
   }
   add_backups(visits_by_core);
   // This save erases the proofs that the last shutdown left, so no turbine wakes before it.
@@ -282,6 +295,7 @@ void run_turbines(const ChildContext& context, const TurbineMaker& make) {
     save_meters(turbines, meters);
   }
   threads.clear();
+  for (HostedGroup& group : groups) group.shut_down();
   for (const auto& turbine : turbines) turbine->shut_down();
   if (!save(turbines, store)) {
     warn(fmt::format("cannot save to {}, so its turbines will need `tidal restart --unproven`",

@@ -6,7 +6,7 @@ namespace tidal::os {
 
 void run_plant(const ChildContext& context) {
   run_turbines(context, [](const TurbineSetting& setting) {
-    const NodeConfig& config = setting.node.node_config;
+    const NodeConfig& config = setting.config;
     return std::make_unique<HostedTurbineOf<TurbineModel>>(
         setting, TurbineModel{setting.plant.sea, config.self.unit, config.ratings, config.signals});
   });

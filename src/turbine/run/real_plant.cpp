@@ -22,22 +22,18 @@ constexpr Duration log_period = 200ms;
 class UnmappedTurbine final : public os::HostedTurbine {
  public:
   UnmappedTurbine(const os::TurbineSetting& setting, const TurbineDiskState& found)
-      : HostedTurbine(setting.node.node_config.self.unit),
+      : HostedTurbine(setting.config.self.unit),
         state_(found),
         energy_j_(setting.energy_j) {
     if (const std::optional<Proof> retained = setting.retained.read()) state_.proof = retained;
   }
 
-  void prepare() override {}
-  void deliver(const UnpackedFrame& /*frame*/, TrueTime /*at*/) override {}
   [[nodiscard]] os::SavedTurbine to_save() const override { return {id(), state_}; }
   void confirm_saved(const TurbineDiskState& /*state*/) override {}
   [[nodiscard]] std::uint64_t energy_j() const override { return energy_j_; }
   void shut_down() override {}
 
  private:
-  TrueTime advance(os::Semaphore& /*saver*/) override { return os::true_now() + log_period; }
-
   TurbineDiskState state_;
   std::uint64_t energy_j_;
 };
@@ -106,10 +102,11 @@ class LoggedDevice {
 
 PlantMaps read_maps(const os::PlantArgs& args) {
   std::vector<TurbineId> turbines;
-  turbines.reserve(args.turbines.size());
-  for (const os::NodeArgs& each : args.turbines) turbines.push_back(each.node_config.self.unit);
+  for (const os::NodeArgs& group : args.stations) {
+    for (const NodeConfig& each : group.units) turbines.push_back(each.self.unit);
+  }
   PlantMaps maps = read_pinned_maps(args.map_files, args.config_folder, turbines,
-                                    args.turbines.at(0).node_config.ratings, args.signals);
+                                    args.stations.at(0).units.front().ratings, args.signals);
   if (maps.sound.empty()) throw InputError{maps.refused.begin()->second};
   for (const auto& [turbine, reason] : maps.refused) {
     os::warn(fmt::format(
@@ -128,7 +125,7 @@ PlantMaps read_maps(const os::PlantArgs& args) {
 void run_real_plant(const os::ChildContext& context) {
   const auto args = context.args<os::PlantArgs>();
   const PlantMaps maps = read_maps(args);
-  const Duration cycle = args.turbines.at(0).node_config.timetable.timing.cycle;
+  const Duration cycle = args.stations.at(0).timing().cycle;
   std::map<TurbineId, LoggedDevice> devices;
   std::map<TurbineId, TestedTurbine> tested;
   for (const auto& [turbine, map] : maps.sound) {
@@ -149,7 +146,7 @@ void run_real_plant(const os::ChildContext& context) {
         // says so, and a disk that holds no proof makes it wait for that.
         const Cycle first = setting.plant.first_cycle;
         if (!setting.found) setting.found = TurbineDiskState{.used = first, .ceiling = first};
-        const auto device = devices.find(setting.node.node_config.self.unit);
+        const auto device = devices.find(setting.config.self.unit);
         if (device == devices.end())
           return std::make_unique<UnmappedTurbine>(setting, *setting.found);
         const std::optional<Proof> retained = setting.retained.read();

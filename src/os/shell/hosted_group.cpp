@@ -1,0 +1,85 @@
+#include "os/shell/hosted_group.hpp"
+
+#include "os/this_build.hpp"
+
+namespace tidal::os {
+namespace {
+
+// A retired group is still visited, so that a thread with no others notices termination.
+constexpr Duration idle_period = 100ms;
+
+}  // namespace
+
+HostedGroup::RetainingStation::RetainingStation(HostedGroup& group, const NodeConfig& config,
+                                                const StationStart& start,
+                                                std::span<StationUnit* const> units)
+    : Station(config, start, units), group_(group) {
+  group_.port_->links().relink(group_.id_, config.peers);
+}
+
+void HostedGroup::RetainingStation::relink(std::span<const NodeConfig> units) {
+  Station::relink(units);
+  group_.port_->links().relink(group_.id_, units.front().peers);
+}
+
+Wake HostedGroup::RetainingStation::advance(LocalTime now) {
+  const Wake wake = Station::advance(now);
+  for (HostedTurbine* turbine : group_.turbines_) turbine->retain_proof();
+  return wake;
+}
+
+HostedGroup::HostedGroup(const NodeArgs& node, const ChildContext& context)
+    : id_(node.self().node), shell_(node, context.ring(node.records), context) {}
+
+void HostedGroup::add(HostedTurbine& turbine) {
+  if (turbine.unit() != nullptr) turbines_.push_back(&turbine);
+}
+
+void HostedGroup::start(const NodeArgs& node, Port& port) {
+  port_ = &port;
+  std::vector<StationUnit*> units;
+  units.reserve(turbines_.size());
+  for (HostedTurbine* turbine : turbines_) units.push_back(turbine->unit());
+  station_.emplace(*this, node.units.front(),
+                   StationStart{.incarnation = shell_.first_incarnation(),
+                                .now = shell_.now(),
+                                .sync = node.sync,
+                                .formats = these_formats(shell_.controls())},
+                   units);
+}
+
+// The clock does not start before some turbine is ready, because no controller would answer it.
+void HostedGroup::prepare() {
+  bool any_is_ready = false;
+  for (HostedTurbine* turbine : turbines_) any_is_ready |= turbine->prepare();
+  shell_.prepare(*station_);
+  is_running_ = any_is_ready && !shell_.is_retired();
+}
+
+void HostedGroup::deliver(const UnpackedFrame& frame, TrueTime at) {
+  if (is_running_) shell_.deliver(*station_, frame, at);
+}
+
+void HostedGroup::wake() {
+  if (!is_running_) {
+    due_ = true_now() + idle_period;
+    return;
+  }
+  shell_.add(port_->links().take_counts(id_));
+  due_ = shell_.advance(*station_).at;
+  shell_.transmit(*station_, std::bind_front(&Port::put, port_, id_));
+  has_woken_ = true;
+}
+
+bool HostedGroup::hand_over() {
+  if (!std::exchange(has_woken_, false)) return false;
+  bool must_save = false;
+  for (HostedTurbine* turbine : turbines_) must_save |= turbine->hand_over();
+  return must_save;
+}
+
+void HostedGroup::shut_down() {
+  if (station_) shell_.record_totals(station_->traffic(), true_now());
+}
+
+}  // namespace tidal::os
