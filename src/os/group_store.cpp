@@ -33,7 +33,19 @@ std::size_t GroupStore::file_bytes(const Group& group) {
 }
 
 void GroupStore::require_loaded(const std::filesystem::path& folder) const {
+  require_same_group(folder);
   for (const UnitStore& store : stores_) store.require_loaded(folder);
+}
+
+std::optional<std::uint16_t> GroupStore::foreign_format() const {
+  for (const UnitStore& store : stores_) {
+    if (store.foreign_format()) return store.foreign_format();
+  }
+  return std::nullopt;
+}
+
+void GroupStore::require_same_group(const std::filesystem::path& folder) const {
+  for (const UnitStore& store : stores_) store.require_same_layout(folder);
   if (!other_first_) return;
   throw InputError(folder.string() + " was saved by the group that begins at turbine " +
                    std::to_string(*other_first_) + ", but is that of the group at turbine " +

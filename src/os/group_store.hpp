@@ -25,6 +25,8 @@ class GroupStore {
 
   // Throws as Store::require_loaded does, and for a file of another group. All writes then fail.
   void require_loaded(const std::filesystem::path& folder) const;
+  void require_same_group(const std::filesystem::path& folder) const;  // only for that
+  [[nodiscard]] std::optional<std::uint16_t> foreign_format() const;
 
   // Nothing if the unit has no intact state, or has one that is `foreign`.
   [[nodiscard]] std::optional<DiskState> found(TurbineId unit) const;

@@ -77,7 +77,7 @@ void Lane::adopt_members(TrueTime now) {
     if (place_of(member.replica) < replicas_.size()) continue;
     *std::ranges::find_if(replicas_, std::logical_not{}) =
         CarriedReplica{member.replica, LaneEnd{*member.mailbox}, now};
-    schedule_.add(place_of(member.replica), member.replica.unit, machine_time(now));
+    schedule_.add(place_of(member.replica), member.replica.unit, machine_time(now), member.units);
   }
 }
 
@@ -104,10 +104,11 @@ bool Lane::wake_batch(TrueTime now) {
   // The guardian must not take the time that a batch needs for a stall of its core.
   constexpr Duration usual_wake = 50us;
   if (!batch.empty()) {
-    std::atomic<TrueTime>& deadline = status_.deadline.due;
-    deadline.store(deadline.load() + usual_wake * std::ssize(batch), std::memory_order_relaxed);
+    TrueTime due = status_.deadline.due;
+    for (const auto& each : batch) due += usual_wake * static_cast<int>(each.weight);
+    status_.deadline.due.store(due, std::memory_order_relaxed);
   }
-  for (const auto [place, since] : batch) {
+  for (const auto [place, since, weight] : batch) {
     auto& replica = replicas_.at(place);
     if (!replica) continue;
     replica->rung_at = now;

@@ -31,6 +31,7 @@ struct LaneMember {
   NodeId replica;
   Mailbox* mailbox = nullptr;
   std::vector<Peer> peers;  // with the keys for envelopes
+  std::size_t units = 1;
 };
 
 class Lane {

@@ -114,10 +114,10 @@ ChildContext::ChildContext() {
   }
 }
 
-RecordRing& ChildContext::ring(MemoryWindow records) const {
+RecordRing ChildContext::ring(MemoryWindow records) const {
   const Mapping& mapping = rings_.emplace_back(inherited::records, records);
   mapping.populate();
-  return RecordRing::in(mapping.bytes());
+  return RecordRing{mapping.bytes()};
 }
 
 std::span<std::byte> ChildContext::lane_memory(MemoryWindow window) const {

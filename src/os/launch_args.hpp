@@ -149,7 +149,7 @@ class ChildContext {
   [[nodiscard]] bool has_new_args() const { return shared_args_->version() != version_read_; }
 
   // Maps a node's record ring, for as long as the process lives.
-  [[nodiscard]] RecordRing& ring(MemoryWindow records) const;
+  [[nodiscard]] RecordRing ring(MemoryWindow records) const;
 
   // Likewise for a mailbox, or the status of a lane.
   [[nodiscard]] std::span<std::byte> lane_memory(MemoryWindow window) const;

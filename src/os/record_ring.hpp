@@ -17,67 +17,72 @@
 
 namespace tidal::os {
 
-// For one writer and one reader. All zeros is an empty ring.
+// One side's view of a ring, which has one writer and one reader. All zeros is an empty ring.
 class RecordRing {
  public:
-  static constexpr std::size_t footprint = std::size_t{64} << 10U;  // about five seconds' worth
+  // For each unit of the node: about five seconds' worth.
+  static constexpr std::size_t footprint = std::size_t{64} << 10U;
 
-  static RecordRing& in(std::span<std::byte> memory) {
-    return *reinterpret_cast<RecordRing*>(memory.data());
-  }
+  explicit RecordRing(std::span<std::byte> memory)
+      : shared_(reinterpret_cast<Positions*>(memory.data())),
+        bytes_(memory.subspan(sizeof(Positions))) {}
 
-  void push(Bytes record) {
-    const std::uint64_t written = written_.load(std::memory_order_relaxed);
-    if (written - read_.load(std::memory_order_acquire) + record.size() > capacity) {
-      ++dropped_;
-      losing_ = true;
+  void push(Bytes record) const {
+    const std::uint64_t written = shared_->written.load(std::memory_order_relaxed);
+    if (written - shared_->read.load(std::memory_order_acquire) + record.size() > bytes_.size()) {
+      ++shared_->dropped;
+      shared_->losing = true;
       return;
     }
-    const std::size_t start = written % capacity;
-    const std::size_t before_wrap = std::min(record.size(), capacity - start);
+    const std::size_t start = written % bytes_.size();
+    const std::size_t before_wrap = std::min(record.size(), bytes_.size() - start);
     std::ranges::copy(record.first(before_wrap), &bytes_[start]);
     std::ranges::copy(record.subspan(before_wrap), bytes_.data());
-    written_.store(written + record.size(), std::memory_order_release);
+    shared_->written.store(written + record.size(), std::memory_order_release);
   }
 
   // Moves all waiting records to the end of `records`.
-  void drain_into(std::vector<std::byte>& records) {
-    const std::uint64_t written = written_.load(std::memory_order_acquire);
-    std::uint64_t read = read_.load(std::memory_order_relaxed);
-    if (written - read > capacity) {  // a faulty node has overwritten a position
-      ++dropped_;
+  void drain_into(std::vector<std::byte>& records) const {
+    const std::uint64_t written = shared_->written.load(std::memory_order_acquire);
+    std::uint64_t read = shared_->read.load(std::memory_order_relaxed);
+    if (written - read > bytes_.size()) {  // a faulty node has overwritten a position
+      ++shared_->dropped;
       read = written;
     }
     while (read < written) {
-      const Bytes to_end = Bytes{bytes_}.subspan(read % capacity);
+      const Bytes to_end = bytes_.subspan(read % bytes_.size());
       const Bytes run = to_end.first(std::min(to_end.size(), written - read));
       records.insert(records.end(), run.begin(), run.end());
       read += run.size();
     }
-    read_.store(written, std::memory_order_release);
+    shared_->read.store(written, std::memory_order_release);
   }
 
-  [[nodiscard]] const std::byte* next_place() const { return &bytes_[written_ % capacity]; }
-  [[nodiscard]] bool is_empty() const { return read_ == written_; }
-  [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
+  [[nodiscard]] const void* positions() const { return shared_; }
+  [[nodiscard]] const std::byte* next_place() const {
+    return &bytes_[shared_->written % bytes_.size()];
+  }
+  [[nodiscard]] bool is_empty() const { return shared_->read == shared_->written; }
+  [[nodiscard]] std::uint64_t dropped() const { return shared_->dropped; }
 
   // Whether this node's records have recently been lost, in the ring or at the disk. The node
   // reports this to the operators. `push` sets it too, because the reader may be blocked on its
   // disk.
-  [[nodiscard]] bool is_losing() const { return losing_; }
-  void set_losing(bool losing) { losing_ = losing; }
+  [[nodiscard]] bool is_losing() const { return shared_->losing; }
+  void set_losing(bool losing) const { shared_->losing = losing; }
 
  private:
   static constexpr std::size_t cache_line = 64;
-  static constexpr std::size_t capacity = footprint - 2 * cache_line;
 
-  alignas(cache_line) std::atomic<std::uint64_t> written_ = 0;
-  std::atomic<std::uint64_t> dropped_ = 0;
-  std::atomic<bool> losing_ = false;
-  alignas(cache_line) std::atomic<std::uint64_t> read_ = 0;
-  alignas(cache_line) std::array<std::byte, capacity> bytes_{};
+  struct Positions {
+    alignas(cache_line) std::atomic<std::uint64_t> written;
+    std::atomic<std::uint64_t> dropped;
+    std::atomic<bool> losing;
+    alignas(cache_line) std::atomic<std::uint64_t> read;
+  };
+
+  Positions* shared_;
+  std::span<std::byte> bytes_;
 };
-
-static_assert(sizeof(RecordRing) == RecordRing::footprint);
 
 }  // namespace tidal::os

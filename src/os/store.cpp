@@ -91,13 +91,16 @@ std::size_t Store::file_bytes(std::size_t most_value_bytes) {
   return 2 * slot_bytes(most_value_bytes);
 }
 
+void Store::require_same_layout(const std::filesystem::path& folder) const {
+  if (!foreign_layout_) return;
+  throw InputError(folder.string() + " was saved by a group of " + std::to_string(*foreign_layout_) +
+                   ", but the config puts its turbine in a group of " + std::to_string(place_.of) +
+                   regrouping_advice);
+}
+
 void Store::require_loaded(const std::filesystem::path& folder) const {
   require_readable(folder, foreign_format_);
-  if (foreign_layout_) {
-    throw InputError(folder.string() + " was saved by a group of " +
-                     std::to_string(*foreign_layout_) + " turbines, but the config makes it one of " +
-                     std::to_string(place_.of) + regrouping_advice);
-  }
+  require_same_layout(folder);
   if (!read_error_) return;
   throw std::system_error(*read_error_, std::generic_category(),
                           "the store in " + folder.string() +

@@ -76,6 +76,7 @@ class Store {
   // Throws unless it is: InputError for a foreign format or another number of stores, and
   // std::system_error for a failed read, which another try may get past.
   void require_loaded(const std::filesystem::path& folder) const;
+  void require_same_layout(const std::filesystem::path& folder) const;  // only for that number
 
   // A value is saved once a write and then a sync have both worked.
   bool write(Bytes value, Format format);
@@ -141,6 +142,7 @@ class StoreOf : private Store {
   using Store::prepare_sync;
   using Store::read_error;
   using Store::require_loaded;
+  using Store::require_same_layout;
   using Store::sync;
 };
 

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "os/shared_memory.hpp"
+
 #include <thread>
 
 #include "os/record_ring.hpp"
@@ -13,7 +15,7 @@ struct Numbered {
   std::array<std::uint8_t, 3> filler{1, 2, 3};
 };
 
-std::vector<std::uint64_t> drain(RecordRing& ring) {
+std::vector<std::uint64_t> drain(const RecordRing& ring) {
   std::vector<std::byte> bytes;
   ring.drain_into(bytes);
   EXPECT_EQ(bytes.size() % max_encoded_bytes<Numbered>(), 0U);
@@ -23,32 +25,34 @@ std::vector<std::uint64_t> drain(RecordRing& ring) {
   return numbers;
 }
 
-void push(RecordRing& ring, std::uint64_t number) {
+void push(const RecordRing& ring, std::uint64_t number) {
   ring.push(Encoded<Numbered>{{number}}.bytes());
 }
 
 TEST(RecordRing, AFullRingKeepsTheOldestAndCountsTheRest) {
-  const auto ring = std::make_unique<RecordRing>();
+  const SharedMemory memory{RecordRing::footprint};
+  const RecordRing ring{memory.bytes()};
   constexpr std::uint64_t pushed = 10'000;
-  for (std::uint64_t number = 0; number < pushed; ++number) push(*ring, number);
-  const auto kept = drain(*ring);
-  EXPECT_GT(ring->dropped(), 0U);
-  EXPECT_EQ(kept.size() + ring->dropped(), pushed);
+  for (std::uint64_t number = 0; number < pushed; ++number) push(ring, number);
+  const auto kept = drain(ring);
+  EXPECT_GT(ring.dropped(), 0U);
+  EXPECT_EQ(kept.size() + ring.dropped(), pushed);
   EXPECT_EQ(kept.back(), kept.size() - 1);
 
-  push(*ring, pushed);
-  EXPECT_EQ(drain(*ring), std::vector{pushed});
+  push(ring, pushed);
+  EXPECT_EQ(drain(ring), std::vector{pushed});
 }
 
 TEST(RecordRing, ARacingReaderGetsEveryRecordNotDroppedIntactAndInOrder) {
-  const auto ring = std::make_unique<RecordRing>();
+  const SharedMemory memory{RecordRing::footprint};
+  const RecordRing ring{memory.bytes()};
   constexpr std::uint64_t pushed = 1'000'000;
   const std::jthread writer{[&] {
-    for (std::uint64_t number = 1; number <= pushed; ++number) push(*ring, number);
+    for (std::uint64_t number = 1; number <= pushed; ++number) push(ring, number);
   }};
   std::uint64_t last = 0;
-  for (std::uint64_t taken = 0; taken + ring->dropped() < pushed;) {
-    for (const std::uint64_t number : drain(*ring)) {
+  for (std::uint64_t taken = 0; taken + ring.dropped() < pushed;) {
+    for (const std::uint64_t number : drain(ring)) {
       ASSERT_GT(number, std::exchange(last, number));
       ++taken;
     }

@@ -55,7 +55,7 @@ struct RecordingNode {
     return comes_true([&] { return ring().is_empty(); });
   }
 
-  [[nodiscard]] os::RecordRing& ring() const { return os::RecordRing::in(mapping.bytes()); }
+  [[nodiscard]] os::RecordRing ring() const { return os::RecordRing{mapping.bytes()}; }
 
   NodeId id;
   os::Mapping mapping;

@@ -17,8 +17,8 @@ LocalTime next_multiple(LocalTime after, Duration step) {
 
 }  // namespace
 
-void LaneSchedule::add(Place place, TurbineId unit, LocalTime now) {
-  replicas_.at(place) = {.unit = unit, .is_awake = true, .woken_at = now};
+void LaneSchedule::add(Place place, TurbineId unit, LocalTime now, std::size_t units) {
+  replicas_.at(place) = {.unit = unit, .units = units, .is_awake = true, .woken_at = now};
   by_unit_.push_back(place);
   std::ranges::sort(by_unit_, {}, [this](Place each) { return replicas_.at(each).unit; });
 }
@@ -31,6 +31,11 @@ void LaneSchedule::remove(Place place) {
 void LaneSchedule::note_sample(Place place, LocalTime arrived) {
   ScheduledReplica& replica = replicas_.at(place);
   replica.sample_at = std::min(replica.sample_at, arrived);
+  // One cycle's samples of a group may fill several frames.
+  const bool is_same_burst = replica.units > 1 && replica.unread > 0 &&
+                             arrived - replica.last_burst_at < timing_.cycle / 2;
+  if (is_same_burst) return;
+  replica.last_burst_at = arrived;
   replica.unread = std::min(replica.unread + 1, batch_size);
 }
 
@@ -99,13 +104,16 @@ LaneSchedule::WakeBatch LaneSchedule::next_batch(LocalTime now, Rank elsewhere) 
       break;
     }
     if (&replica == keeps_turn) next_turn_for_behind_ = now + timing_.cycle - timing_.slot;
-    batch.push_back({place, replica.due()});
+    batch.push_back({place, replica.due(), wake_weight(replica.units)});
     ring(replica, now);
   }
   batch_began_ = now;
-  untimed_wakes_ = std::ssize(batch);
-  const auto shed = std::ranges::count_if(
-      by_unit_, [&](Place each) { return replicas_.at(each).is_due(now - timing_.cycle); });
+  untimed_wakes_ = 0;
+  for (const DueReplica& each : batch) untimed_wakes_ += static_cast<std::int64_t>(each.weight);
+  std::size_t shed = 0;
+  for (const Place each : by_unit_) {
+    if (replicas_.at(each).is_due(now - timing_.cycle)) shed += replicas_.at(each).units;
+  }
   most_shed_ = std::max(most_shed_, static_cast<std::uint8_t>(shed));
   return batch;
 }

@@ -12,6 +12,9 @@
 // lowest such turbine keeps its turn, once a cycle, so that a full lane still comes to shed its
 // highest.
 //
+// All this goes by whole controllers. One that has a group's replicas is woken, charged and shed as
+// one, in the place of the group's first turbine.
+//
 // The lanes of one host that share a core keep to one order. Each tells the others the rank of its
 // first replica that waits, and wakes none while another's is better. While one of them has to
 // rest, all do. See journal/stalls-and-shedding.md.
@@ -40,6 +43,10 @@ class CycleQuota {
   LocalTime spent_until_{-max_duration};
 };
 
+// What the wake of a controller with this many units takes, in wakes of one that has a single unit.
+// Most of that one's time goes to the switch between processes and to cold caches.
+constexpr std::size_t wake_weight(std::size_t units) { return 1 + (units - 1) / 4; }
+
 // When to serve the first of `items`, so that all within `window` of it can be served together.
 template <typename TimeOf = std::identity>
 auto end_of_first_group(const auto& items, Duration window, TimeOf time_of = {}) {
@@ -55,7 +62,7 @@ auto end_of_first_group(const auto& items, Duration window, TimeOf time_of = {})
 
 class LaneSchedule {
  public:
-  static constexpr std::size_t bytes_per_cycle = std::size_t{64} << 10U;  // from one replica
+  static constexpr std::size_t bytes_per_cycle = std::size_t{64} << 10U;  // from one controller
   static constexpr int wakes_per_cycle = 3;
   static constexpr std::size_t batch_size = replicas_per_batch;
 
@@ -64,6 +71,7 @@ class LaneSchedule {
   struct DueReplica {
     Place place = 0;
     LocalTime since;
+    std::size_t weight = 1;  // see wake_weight
   };
   // The lower goes first.
   enum class Rank : std::uint32_t { none = UINT32_MAX };
@@ -73,10 +81,10 @@ class LaneSchedule {
       : timing_(timing), idle_until_(now), next_turn_for_behind_(now), measured_from_(now) {}
 
   // A new replica counts as awake, until it has been seen asleep.
-  void add(Place place, TurbineId unit, LocalTime now);
+  void add(Place place, TurbineId unit, LocalTime now, std::size_t units = 1);
   void remove(Place place);
 
-  // Call for each frame from the replica's turbine.
+  // Call for each frame from the controller's station.
   void note_sample(Place place, LocalTime arrived);
   // `at` and `latest` are as in a Wake (core/clock/node.hpp), and may have any value.
   void note_asleep(Place place, LocalTime at, LocalTime latest, LocalTime now);
@@ -111,12 +119,14 @@ class LaneSchedule {
  private:
   struct ScheduledReplica {
     TurbineId unit = 0;
+    std::size_t units = 1;
     bool is_awake = false;
     LocalTime woken_at;
     LocalTime at;
     LocalTime latest;
     LocalTime sample_at = LocalTime::max();  // of the first since it was woken
-    std::size_t unread = 0;                  // its turbine's frames since then, up to a batch
+    std::size_t unread = 0;                  // its station's bursts since then, up to a batch
+    LocalTime last_burst_at;
     CycleQuota wakes;
     CycleQuota bytes;
 
@@ -125,7 +135,7 @@ class LaneSchedule {
     // A late sample and the next one make two.
     [[nodiscard]] bool is_behind() const { return unread > 2; }
     // What its next wake will take, in usual wakes.
-    [[nodiscard]] std::size_t work() const { return is_behind() ? unread : 1; }
+    [[nodiscard]] std::size_t work() const { return (is_behind() ? unread : 1) * wake_weight(units); }
   };
 
   [[nodiscard]] const ScheduledReplica* behind_that_keeps_its_turn(LocalTime now) const;

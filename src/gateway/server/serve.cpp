@@ -252,7 +252,7 @@ class GatewayServer : public EventLoop {
   std::jthread library_watch_;
   NodeId self_;
   Incarnation incarnation_ = os::random_incarnation();
-  os::RecordRing& records_;
+  os::RecordRing records_;
   TrueTime totals_recorded_;
   std::optional<LocalTime> closed_at_;
   bool is_advance_posted_ = false;

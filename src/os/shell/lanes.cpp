@@ -25,8 +25,8 @@ class LaneThread {
   void follow(const LaneArgs& args, const ChildContext& context) {
     std::vector<LaneMember> members;
     members.reserve(args.replicas.size());
-    for (const auto& [replica, mailbox, peers] : args.replicas) {
-      members.push_back({replica, &Mailbox::in(context.lane_memory(mailbox)), peers});
+    for (const auto& [replica, mailbox, peers, units] : args.replicas) {
+      members.push_back({replica, &Mailbox::in(context.lane_memory(mailbox)), peers, units});
     }
     lane_.set_members(std::move(members));
     if (thread_.joinable()) return;

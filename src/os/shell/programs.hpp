@@ -47,6 +47,7 @@ struct MailboxArgs {
   NodeId replica;
   MemoryWindow mailbox;
   std::vector<Peer> peers;  // with the keys for envelopes only
+  std::size_t units = 1;
 };
 
 struct LaneArgs {
@@ -74,13 +75,8 @@ struct PlantArgs {
   std::map<std::string, std::string> map_files;  // see turbine/setup/pinned_maps.hpp
 };
 
-// A data folder's store. It holds a DiskState, or for a plant a list of SavedTurbine.
+// A data folder's store. It is a GroupStore, or for a plant holds a list of SavedTurbine.
 inline constexpr const char* store_file_name = "store";
-
-// What a replica found in the store in `folder`, unless that is another site's or turbine's. Such a
-// store counts as empty, and a copy of it is kept beside it.
-std::optional<DiskState> if_own(const std::optional<DiskState>& found, const StoreOwner& owner,
-                                const std::filesystem::path& folder);
 
 struct SavedTurbine {
   TurbineId turbine = 0;

@@ -26,7 +26,7 @@ bool is_command(const Datagram& datagram) {
 
 }  // namespace
 
-NodeShell::NodeShell(const NodeArgs& args, RecordRing& records, const ChildContext& context)
+NodeShell::NodeShell(const NodeArgs& args, RecordRing records, const ChildContext& context)
     : self_(args.self()),
       incarnation_(random_incarnation()),
       node_configs_(context.shared_args(), self_.node, args.units.size()),

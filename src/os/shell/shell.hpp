@@ -17,7 +17,7 @@ namespace tidal::os {
 
 class NodeShell {
  public:
-  NodeShell(const NodeArgs& args, RecordRing& records, const ChildContext& context);
+  NodeShell(const NodeArgs& args, RecordRing records, const ChildContext& context);
 
   [[nodiscard]] LocalTime now() const { return oscillator_.read(true_now()); }
   [[nodiscard]] Incarnation first_incarnation() const { return incarnation_; }
@@ -56,7 +56,7 @@ class NodeShell {
   }
 
   void add_to(WorkingSet& pages) const {
-    pages.add_range(reinterpret_cast<std::uintptr_t>(&records_), 1);
+    pages.add_range(reinterpret_cast<std::uintptr_t>(records_.positions()), 1);
     pages.add(controls_);
     node_configs_.add_to(pages);
   }
@@ -84,7 +84,8 @@ class NodeShell {
       node.for_each_unit([&](NodeId part, Duration lead) {
         record_of(part, next_probe_, ClockProbe{time + lead, state});
       });
-      if (next_probe_.time_since_epoch() % totals_period == 0ns) {
+      // A drill finds the busiest 100 ms from these.
+      if (controls_ != nullptr || next_probe_.time_since_epoch() % totals_period == 0ns) {
         record_totals(node.traffic(), next_probe_);
       }
     }
@@ -101,7 +102,7 @@ class NodeShell {
   Incarnation incarnation_;
   SharedArgs::NodeConfigReader node_configs_;
   HardwareOscillator oscillator_;
-  RecordRing& records_;
+  RecordRing records_;
   std::uint64_t wakes_ = 0;
   LinkCounts link_counts_;
   TrueTime advanced_at_;

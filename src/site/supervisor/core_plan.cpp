@@ -8,6 +8,8 @@
 #include <tuple>
 #include <utility>
 
+#include "core/link/lane_schedule.hpp"
+
 namespace tidal {
 namespace {
 
@@ -184,20 +186,23 @@ bool is_only_for_gateways(const Schedule& schedule, const std::vector<Instance>&
 CorePlan plan_cores(const Schedule& schedule, const std::vector<Instance>& nodes,
                     const std::vector<os::Core>& cores) {
   if (is_only_for_gateways(schedule, nodes)) return {.housekeeping = cores};
-  std::set<NodeId> replicas;
+  std::set<NodeId> controllers;
+  std::int64_t turbines = 0;
   std::set<std::pair<Duration, Address>> stations;
   for (const Instance each : nodes) {
-    if (each.node.is_replica()) replicas.insert(each.node);
+    if (each.node.is_replica()) controllers.insert(each.node);
     if (!each.node.is_turbine()) continue;
+    turbines += std::ssize(schedule.units[each.node.unit].group.units());
     stations.emplace(schedule.units[each.node.unit].phase, schedule.address_of(each));
   }
   const std::vector<PlannedLane> lanes = lanes_of(schedule, nodes);
-  const auto turbines = std::ranges::count_if(nodes, &NodeId::is_turbine, &Instance::node);
+  std::size_t replicas = 0;  // or as many single ones as would take the same time
+  for (const NodeId each : controllers) replicas += wake_weight(schedule.units[each.unit].group.size);
   const double cycle_s = in_s(schedule.config.timing.cycle);
   const CoreDemand demand{
       in_s(turbines * turbine_work + std::ssize(stations) * station_work) / cycle_s,
-      in_s(std::ssize(replicas) * replica_work) / cycle_s};
-  const CoreDivision division = divide(cores, demand, replicas.size(), lanes.size());
+      in_s(static_cast<std::int64_t>(replicas) * replica_work) / cycle_s};
+  const CoreDivision division = divide(cores, demand, replicas, lanes.size());
 
   CorePlan plan{.housekeeping = {division.housekeeping.begin(), division.housekeeping.end()}};
   if (cores.size() >= fewest_cores_to_divide) {

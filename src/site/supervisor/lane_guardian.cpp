@@ -50,9 +50,10 @@ void LaneGuardian::watch_lane(Address lane, const os::LaneStatus& status, const 
 }
 
 void LaneGuardian::watch_replica(Address lane, Instance replica, const os::Mailbox& mailbox,
-                                 const SharedPid& process) {
+                                 const SharedPid& process, std::size_t units) {
   const std::scoped_lock lock{mutex_};
-  lanes_.at(lane).replicas.push_back({replica, &mailbox, &process, lanes_.at(lane).home});
+  lanes_.at(lane).replicas.push_back(
+      {replica, &mailbox, &process, lanes_.at(lane).home, static_cast<int>(wake_weight(units))});
 }
 
 void LaneGuardian::run(const std::stop_token& stop, int turn) {
@@ -96,7 +97,7 @@ int LaneGuardian::count_wakes_on(os::Core core) {
     if (lane.core != core) continue;
     for (GuardedReplica& replica : lane.replicas) {
       const std::uint32_t answered = replica.mailbox->answered.load(std::memory_order_relaxed);
-      if (std::exchange(replica.seen_answered, answered) != answered) ++wakes;
+      if (std::exchange(replica.seen_answered, answered) != answered) wakes += replica.weight;
     }
   }
   return wakes;
@@ -167,7 +168,10 @@ bool LaneGuardian::restore_if_moderate(Demotion& demotion, TrueTime now) const {
   const Duration span = now - std::exchange(demotion.reviewed_at, now);
   const Duration before = std::exchange(demotion.cpu_time, os::cpu_time_of(pid));
   const Duration used = demotion.cpu_time - before;
-  if (used < (has_just_ended ? timing_.slot : span / 10)) {
+  // A group may soundly take much of its core, but then it does finish its wakes.
+  const bool goes_on = replica.mailbox->working_on != replica.seen_working_on;
+  const int allowance = goes_on ? std::min(replica.weight, 7) : 1;
+  if (used < allowance * (has_just_ended ? timing_.slot : span / 10)) {
     os::raise_to_real_time(demotion.priority, pid);
     return true;
   }

@@ -41,7 +41,7 @@ class LaneGuardian {
   void watch_lane(Address lane, const os::LaneStatus& status, const SharedPid& process,
                   os::Core home, std::optional<os::Core> fallback);
   void watch_replica(Address lane, Instance replica, const os::Mailbox& mailbox,
-                     const SharedPid& process);
+                     const SharedPid& process, std::size_t units = 1);
 
   void finish() { threads_.clear(); }
 
@@ -54,6 +54,7 @@ class LaneGuardian {
     const os::Mailbox* mailbox = nullptr;
     const SharedPid* process = nullptr;
     os::Core core = 0;
+    int weight = 1;  // see wake_weight
     std::uint64_t seen_working_on = os::Mailbox::asleep;
     pid_t started = 0;  // the process that is known to have done its own pinning
     std::uint32_t seen_answered = 0;

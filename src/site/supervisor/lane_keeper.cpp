@@ -4,7 +4,7 @@
 
 namespace tidal {
 
-LaneKeeper::ReplicaWindows LaneKeeper::add(Instance replica, Address lane, const CorePlan& cores) {
+LaneKeeper::ReplicaWindows LaneKeeper::add(Instance replica, std::size_t units, Address lane, const CorePlan& cores) {
   if (!statuses_.contains(lane)) {
     const auto [window, memory] = allocate(sizeof(os::LaneStatus));
     const os::LaneStatus& status = os::LaneStatus::in(memory);
@@ -17,7 +17,7 @@ LaneKeeper::ReplicaWindows LaneKeeper::add(Instance replica, Address lane, const
     hangs_.watch_lane(controller, lane, status, pid_of(controller));
   }
   const auto [window, memory] = allocate(sizeof(os::Mailbox));
-  guardian_.watch_replica(lane, replica, os::Mailbox::in(memory), pid_of(replica));
+  guardian_.watch_replica(lane, replica, os::Mailbox::in(memory), pid_of(replica), units);
   hangs_.watch_replica(replica, os::Mailbox::in(memory), pid_of(replica));
   return {window, statuses_.at(lane)};
 }

@@ -25,8 +25,8 @@ class LaneKeeper {
       : guardian_(own_cores, timing, keep_moves, relief_cores),
         hangs_(own_cores, std::move(kill_as_hung)) {}
 
-  // Call once for each replica. The windows refer to the memory that `descriptor` names.
-  ReplicaWindows add(Instance replica, Address lane, const CorePlan& cores);
+  // Call once for each controller. The windows refer to the memory that `descriptor` names.
+  ReplicaWindows add(Instance replica, std::size_t units, Address lane, const CorePlan& cores);
 
   // Where the monitor of a replica or of a communication controller is to put its pid.
   SharedPid& pid_of(Instance process) { return pids_[process]; }

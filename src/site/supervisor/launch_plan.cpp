@@ -4,10 +4,12 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <charconv>
 #include <fstream>
 #include <map>
 
 #include "core/schedule/array_config.hpp"
+#include "os/group_store.hpp"
 #include "os/shell/programs.hpp"
 #include "os/sockets.hpp"
 #include "os/store.hpp"
@@ -176,7 +178,17 @@ std::string folder_name(Instance replica, const Schedule& schedule) {
   return is_first ? name : fmt::format("{}-host-{}", name, host);
 }
 
-// Staggers the saves of many replicas on one disk. Turns are assigned by replica index, so that
+// Of a controller's folder. A name with a dot is that of somebody's copy.
+std::optional<TurbineId> first_unit_in(const std::filesystem::path& folder) {
+  constexpr std::string_view prefix = "turbine-";
+  const std::string name = folder.filename();
+  if (!name.starts_with(prefix) || folder.has_extension()) return std::nullopt;
+  TurbineId unit = 0;
+  const auto parsed = std::from_chars(&name[prefix.size()], name.data() + name.size(), unit);
+  return parsed.ec == std::errc{} ? std::optional{unit} : std::nullopt;
+}
+
+// Staggers the saves of many controllers on one disk. Turns are assigned by replica index, so that
 // every unit has saved on two disks before any saves on its third. A real host has few enough
 // replicas that all get the first turn.
 void assign_disk_turns(std::vector<ProcessSpec>& specs) {
@@ -204,7 +216,8 @@ os::LanesArgs lanes_args(const ProcessSpec& spec, const LaunchPlan& launch,
     }
     std::vector<Peer> peers = peers_of(replica, launch.schedule, launch.keyring);
     std::ranges::transform(peers, peers.begin(), with_envelope_keys);
-    lane->replicas.push_back({replica.node, resources.mailbox, std::move(peers)});
+    lane->replicas.push_back({replica.node, resources.mailbox, std::move(peers),
+ launch.schedule.units[replica.node.unit].group.size});
   }
   return args;
 }
@@ -309,9 +322,25 @@ void prepare(const ProcessSpec& spec, const Schedule& schedule,
   os::lock_folder(spec.data_folder);
   if (spec.first().is_turbine()) claim_plant_folder(spec.data_folder, spec.site_id);
   if (spec.first().is_replica()) {
-    os::DiskFile file{spec.data_folder / os::store_file_name, os::StoreOf<DiskState>::file_bytes()};
+    const Group& group = schedule.units[spec.first().unit].group;
+    os::DiskFile file{spec.data_folder / os::store_file_name, os::GroupStore::file_bytes(group)};
     os::require_readable(spec.data_folder,
-                         os::StoreOf<DiskState>{file, os::these_formats()}.foreign_format());
+                         os::GroupStore{file, group, 0, os::these_formats()}.foreign_format());
+  }
+}
+
+void require_same_groups(const LaunchPlan& launch) {
+  if (launch.share.hosts.empty()) return;
+  for (const auto& parent : {launch.data, launch.data / released_folder_name}) {
+    std::error_code absent;
+    for (const std::filesystem::path& folder : std::filesystem::directory_iterator{parent, absent}) {
+      const std::optional<TurbineId> first = first_unit_in(folder);
+      if (!first || *first >= launch.schedule.units.size()) continue;
+      // If the folder's unit begins no group now, any state in it names the wrong unit.
+      const Group& group = launch.schedule.units[*first].group;
+      os::DiskFile file{folder / os::store_file_name, os::GroupStore::file_bytes(group)};
+      os::GroupStore{file, group, launch.site_id}.require_same_group(folder);
+    }
   }
 }
 

@@ -104,6 +104,13 @@ std::optional<std::filesystem::path> renumbered_folder_of(const ProcessSpec& gat
 void prepare(const ProcessSpec& spec, const Schedule& schedule,
              const std::set<Address>& own_lanes = {});
 
+// Throws InputError if any controller's folder on the machine was saved with other groups than the
+// config makes. The new groups' folders have other names, and would pass for empty disks.
+void require_same_groups(const LaunchPlan& launch);
+
+// In the data folder. It keeps the folders of controllers that a spare has given up.
+inline constexpr const char* released_folder_name = "released";
+
 // A node's memory and core. It keeps these through every change of plan.
 struct NodeResources {
   os::MemoryWindow records;

@@ -24,10 +24,10 @@ RecordCollector::RecordCollector(std::vector<os::Core> cores, Duration period)
         os::leave_real_time();
       }) {}
 
-os::MemoryWindow RecordCollector::add_ring() {
-  const os::MemoryWindow window{nodes_.size() * os::RecordRing::footprint,
-                                os::RecordRing::footprint};
+os::MemoryWindow RecordCollector::add_ring(std::size_t units) {
+  const os::MemoryWindow window{used_bytes_, units * os::RecordRing::footprint};
   os::reserve_memory(memory_, window.offset + window.bytes);
+  used_bytes_ += window.bytes;
   std::atomic<NodeBacklog*>& link = nodes_.empty() ? first_ : nodes_.back().next;
   NodeBacklog& node = nodes_.emplace_back(descriptor(), window);
   node.mapping.populate();
@@ -54,7 +54,8 @@ void RecordCollector::collect() {
   std::size_t copied = 0;
   for (NodeBacklog* node = first_; node != nullptr; node = node->next) {
     const std::size_t before = node->waiting.size();
-    if (before + os::RecordRing::footprint <= backlog_bytes) node->ring().drain_into(node->waiting);
+    const std::size_t room = node->footprint() / os::RecordRing::footprint * backlog_bytes;
+    if (before + node->footprint() <= room) node->ring().drain_into(node->waiting);
     copied += node->waiting.size() - before;
     if (!node->is_handed_over && !node->waiting.empty()) {
       node->batch.swap(node->waiting);
@@ -72,7 +73,7 @@ void RecordCollector::take_batches(const TakeRecords& take) {
     if (!node->is_handed_over) continue;
     take(node->batch);
     node->batch.clear();
-    if (node->batch.capacity() > os::RecordRing::footprint) node->batch.shrink_to_fit();
+    if (node->batch.capacity() > node->footprint()) node->batch.shrink_to_fit();
     node->is_handed_over = false;
   }
 }

@@ -21,14 +21,14 @@ namespace tidal {
 
 class RecordCollector {
  public:
-  // The most that waits for the writer from one node, beside the batch that it was last handed.
+  // The most that waits for the writer from each unit of a node, beside the node's last batch.
   static constexpr std::size_t backlog_bytes = 8 * os::RecordRing::footprint;
 
   RecordCollector(std::vector<os::Core> cores, Duration period);
 
   // Adds a ring, which is never freed. The window refers to the memory that `descriptor` names.
   // For one thread at a time.
-  os::MemoryWindow add_ring();
+  os::MemoryWindow add_ring(std::size_t units);
 
   void set_period(Duration period) { period_ = period; }
   void set_losing(bool losing);
@@ -45,7 +45,8 @@ class RecordCollector {
  private:
   struct NodeBacklog {
     NodeBacklog(int descriptor, os::MemoryWindow window) : mapping(descriptor, window) {}
-    [[nodiscard]] os::RecordRing& ring() const { return os::RecordRing::in(mapping.bytes()); }
+    [[nodiscard]] os::RecordRing ring() const { return os::RecordRing{mapping.bytes()}; }
+    [[nodiscard]] std::size_t footprint() const { return mapping.bytes().size(); }
 
     os::Mapping mapping;
     std::vector<std::byte> waiting;
@@ -57,6 +58,7 @@ class RecordCollector {
   void collect();
 
   os::Descriptor memory_ = os::create_memory(0, "tidal");
+  std::size_t used_bytes_ = 0;
   std::deque<NodeBacklog> nodes_;  // for `add_ring` alone; other threads follow `first_` and `next`
   std::atomic<NodeBacklog*> first_ = nullptr;
   std::atomic<Duration> period_;

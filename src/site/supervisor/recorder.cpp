@@ -17,7 +17,7 @@ constexpr Duration starting_drain_period = 5ms;  // a drill counts time from the
 // Longer than Prometheus's scrape interval, so that no loss goes unseen.
 constexpr Duration loss_shown_for = 20s;
 
-static_assert(RecordCollector::backlog_bytes <= largest_chunk_bytes / 4,
+static_assert(limits::units_per_group * RecordCollector::backlog_bytes <= largest_chunk_bytes / 4,
               "a chunk must have room for a whole backlog beside what it already holds");
 
 bool shows_service(const Record& record) {

@@ -23,7 +23,7 @@ class Recorder {
   // starts.
   void await_service() { awaits_service_ = true; }
 
-  os::MemoryWindow add_ring() { return collector_.add_ring(); }
+  os::MemoryWindow add_ring(std::size_t units = 1) { return collector_.add_ring(units); }
 
   // Drains the rings a last time. Call when every child has ended.
   void finish() { thread_ = {}; }

@@ -41,7 +41,7 @@ std::vector<HostId> spares_of(const LaunchPlan& launch) {
 // cold start among the old hosts must find it (core/unit/reconfiguration.hpp). So it is kept until
 // that replica next runs here.
 std::filesystem::path where_kept(const std::filesystem::path& folder) {
-  return folder.parent_path() / "released" / folder.filename();
+  return folder.parent_path() / released_folder_name / folder.filename();
 }
 
 void take_back(const std::filesystem::path& folder) {
@@ -82,11 +82,15 @@ PinnedMaps maps_of(const ProcessSpec& spec, const LaunchPlan& launch) {
   return maps;
 }
 
+bool has_units(NodeId node, const Schedule& schedule) {
+  return node.unit < schedule.units.size() && !schedule.units[node.unit].group.units().empty();
+}
+
 // A reload keeps a spare's replicas, because only its monitor decides about them.
 bool stays(const ProcessSpec& spec, const LaunchPlan& next) {
   const auto [node, host] = spec.nodes.front();
   return node.is_replica() && next.schedule.is_spare(host) &&
-         next.schedule.config.in_service(node.unit);
+         has_units(node, next.schedule);
 }
 
 void require_same_address(Instance node, const Schedule& now, const Schedule& next) {
@@ -224,10 +228,11 @@ struct Supervisor::SupervisorState {
     const Address address = launch.schedule.address_of(self);
     const std::pair key{self, address};
     if (const auto known = resources.find(key); known != resources.end()) return known->second;
-    const os::MemoryWindow records = recorder.add_ring();
-    if (self.node.is_gateway()) return resources[key] = {records};
+    if (self.node.is_gateway()) return resources[key] = {recorder.add_ring()};
+    const std::size_t units = launch.schedule.units[self.node.unit].group.size;
+    const os::MemoryWindow records = recorder.add_ring(units);
     if (self.node.is_turbine()) return resources[key] = {records, cores.core_of.at(address)};
-    const auto [mailbox, lane_status] = lanes.add(self, address, cores);
+    const auto [mailbox, lane_status] = lanes.add(self, units, address, cores);
     return resources[key] = {records, cores.core_of.at(address), mailbox, lane_status};
   }
 
@@ -259,8 +264,8 @@ struct Supervisor::SupervisorState {
     return replicas;
   }
 
-  // Ends processes before starting any, because a spare's lanes have room for one replica of
-  // each unit.
+  // Ends processes before starting any, because a spare's lanes have room for one controller of
+  // each group.
   void run_replicas(HostId spare, const std::set<NodeId>& replicas) {
     const std::scoped_lock lock{changing};
     if (!launch.schedule.is_spare(spare)) return;
@@ -273,7 +278,7 @@ struct Supervisor::SupervisorState {
     }));
     std::vector<ProcessSpec> specs;
     for (const NodeId replica : replicas) {
-      if (!launch.schedule.config.in_service(replica.unit)) continue;
+      if (!has_units(replica, launch.schedule)) continue;
       specs.push_back(controller_spec({replica, spare}, launch));
     }
     if (run_lanes(specs).empty()) {
@@ -322,7 +327,7 @@ struct Supervisor::SupervisorState {
     }
     for (const auto& kept :
          table.where([&](const ProcessSpec& spec) { return stays(spec, launch); })) {
-      specs.push_back(kept->spec);
+      specs.push_back(controller_spec(kept->spec.nodes.front(), launch));
     }
     std::stable_partition(specs.begin(), specs.end(),
                           [](const ProcessSpec& spec) { return spec.first().is_replica(); });
@@ -373,6 +378,7 @@ Supervisor::Supervisor(const LaunchPlan& launch) {
   os::allow_many_descriptors();
   const std::vector<ProcessSpec> specs = planned_processes(launch);
   if (launch.initializes_data && !os::is_initialized(launch.data)) initialize_data_folder(launch);
+  require_same_groups(launch);
   for (const ProcessSpec& spec : specs) prepare(spec, launch.schedule);
   state_ = std::make_unique<SupervisorState>(launch, specs);
 }
@@ -431,6 +437,12 @@ void Supervisor::erase_retained_memory(Instance node) {
   if (process && process->retained) process->retained->erase();
 }
 
+TurbineId Supervisor::group_of(TurbineId unit) const {
+  const std::scoped_lock lock{state_->reading};
+  const std::vector<UnitPlan>& units = state_->launch.schedule.units;
+  return unit < units.size() ? units[unit].group.first : unit;
+}
+
 std::vector<Instance> Supervisor::processes() const { return state_->table.names(); }
 
 std::optional<pid_t> Supervisor::pid_of(Instance node) const {
@@ -442,6 +454,7 @@ std::map<Instance, Duration> Supervisor::cpu_times() const { return state_->tabl
 
 std::filesystem::path Supervisor::store_file(Instance node) const {
   const std::scoped_lock lock{state_->reading};
+  node = state_->launch.schedule.node_of(node);
   const ProcessSpec spec = node.node.is_turbine() ? plant_spec(node.node.unit, state_->launch)
                                                   : controller_spec(node, state_->launch);
   return spec.data_folder / os::store_file_name;
@@ -488,8 +501,9 @@ void DemoFaultInjector::inject(const os::DemoFault& fault, const std::stop_token
   const Duration span = 1ms * std::min(fault.for_ms, os::DemoFault::longest_ms);
   const bool stalls = fault.kind == os::DemoFaultKind::stall_host;
   if (stalls) signal_host(fault.target, SIGSTOP);
+  const TurbineId first = supervisor_.group_of(fault.target);
   for (const Instance each : supervisor_.processes()) {
-    if (each.node.is_replica() && each.node.unit == fault.target && fault.kills(each.node.index)) {
+    if (each.node.is_replica() && each.node.unit == first && fault.kills(each.node.index)) {
       supervisor_.kill_for(each, span);
     }
   }

@@ -4,7 +4,7 @@
 // before. A spare runs a monitor, and the replicas that the monitor asks for. Each
 // host with any replica also runs a communication controller.
 //
-// A process is identified by any instance that it runs: a replica, a gateway, or a turbine of a
+// A process is identified by any node that it runs: a controller, a gateway, or a station of a
 // plant. For a communication controller there is `lanes_of_host`. Children die with the supervisor,
 // however it ends. All methods are thread-safe.
 #pragma once
@@ -52,6 +52,8 @@ class Supervisor {
 
   // Takes from a plant what a loss of power would. Call it from the `prepare` of a restart.
   void erase_retained_memory(Instance node);
+
+  [[nodiscard]] TurbineId group_of(TurbineId unit) const;  // the first unit, which names its nodes
 
   // One instance for each process that is meant to be running.
   [[nodiscard]] std::vector<Instance> processes() const;

@@ -79,7 +79,7 @@ std::optional<T> load_and_save(MemoryFile file, const T& next) {
   const Input before = file.bytes;
   os::StoreOf<T> store{file};
   const std::optional<T> found = store.found();
-  if (store.foreign_format()) {
+  if (!store.is_loaded()) {
     const std::size_t bytes = os::StoreOf<T>::file_bytes() / 2;
     ensure(is_foreign<T>(Bytes{before}.first(bytes)) ||
                is_foreign<T>(Bytes{before}.subspan(bytes, bytes)),
