@@ -58,6 +58,15 @@ std::optional<DiskState> GroupStore::found(TurbineId unit) const {
   return is_loaded_ && is_own ? state : std::nullopt;
 }
 
+void GroupStore::keep_copy_if_foreign(const std::filesystem::path& file) const {
+  if (!foreign_) return;
+  std::error_code ignored;
+  std::filesystem::copy_file(file, file.string() + ".foreign", ignored);
+  warn(file.parent_path().string() + " holds the store of turbine " +
+       std::to_string(foreign_->turbine) + " at site " + std::to_string(foreign_->site) +
+       ", so it counts as empty; if that is this site, set site_id in the config to it");
+}
+
 // What was found must be durable before its other slot is overwritten. One sync does that for all
 // the units, before the first write of any.
 bool GroupStore::write(TurbineId unit, const DiskState& state) {

@@ -28,12 +28,11 @@ class GroupStore {
   void require_same_group(const std::filesystem::path& folder) const;  // only for that
   [[nodiscard]] std::optional<std::uint16_t> foreign_format() const;
 
-  // Nothing if the unit has no intact state, or has one that is `foreign`.
+  // Nothing if the unit has no intact state. Another site's state counts as none, and in a group of
+  // one, so does another turbine's.
   [[nodiscard]] std::optional<DiskState> found(TurbineId unit) const;
-
-  // The owner of a state that counts as empty: another site's or, in a group of one, another
-  // turbine's. The caller should keep a copy of the file before it writes.
-  [[nodiscard]] std::optional<StoreOwner> foreign() const { return foreign_; }
+  // If the file has such a state, says so and puts a copy beside it. Call before the first write.
+  void keep_copy_if_foreign(const std::filesystem::path& file) const;
 
   // A batch is saved once each of its writes and then one sync have all worked. It has at most one
   // state of each unit.

@@ -4,6 +4,7 @@
 
 #include "core/base/hash.hpp"
 #include "os/scratch_folder.hpp"
+#include "os/group_store.hpp"
 #include "os/shell/programs.hpp"
 #include "os/store.hpp"
 
@@ -298,15 +299,21 @@ TEST(AReplicasStore, CountsAsEmptyAndIsKeptIfItIsAnotherSitesOrTurbines) {
   const ScratchFolder folder;
   std::filesystem::create_directory(folder / "data");
   DiskFile file{folder / "data" / store_file_name, StoreOf<DiskState>::file_bytes()};
-  StoreOf<DiskState> store{file};
+  const auto is_own = [&](const DiskState& saved, std::uint32_t site, TurbineId turbine) {
+    StoreOf<DiskState> written{file};
+    EXPECT_TRUE(written.write(saved) && written.sync());
+    const GroupStore store{file, Group{turbine}, site};
+    store.require_loaded(folder / "data");
+    store.keep_copy_if_foreign(folder / "data" / store_file_name);
+    return store.found(turbine).has_value();
+  };
   const DiskState saved{.owner = StoreOwner{7, 3}};
-  ASSERT_TRUE(store.write(saved) && store.sync());
-  EXPECT_TRUE(if_own(saved, {7, 3}, folder / "data"));
-  EXPECT_TRUE(if_own(saved, {0, 3}, folder / "data"));
-  EXPECT_TRUE(if_own(DiskState{}, {7, 3}, folder / "data"));
+  EXPECT_TRUE(is_own(saved, 7, 3));
+  EXPECT_TRUE(is_own(saved, 0, 3));
+  EXPECT_TRUE(is_own(DiskState{}, 7, 3));
   EXPECT_FALSE(std::filesystem::exists(folder / "data" / "store.foreign"));
-  EXPECT_FALSE(if_own(saved, {8, 3}, folder / "data"));
-  EXPECT_FALSE(if_own(saved, {7, 4}, folder / "data"));
+  EXPECT_FALSE(is_own(saved, 8, 3));
+  EXPECT_FALSE(is_own(saved, 7, 4));
   EXPECT_TRUE(std::filesystem::exists(folder / "data" / "store.foreign"));
 }
 

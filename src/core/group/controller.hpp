@@ -8,6 +8,7 @@
 
 #include <memory>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "core/group/seat_clocks.hpp"
@@ -85,6 +86,11 @@ class Controller {
 
   // Null if the unit is not in service here, or is waiting to be built anew.
   [[nodiscard]] const Replica* replica(TurbineId unit) const;
+  void for_each_replica(const auto& visit) const {
+    for (const Member& member : members_) {
+      if (member.replica) visit(member.id.unit, std::as_const(*member.replica));
+    }
+  }
   [[nodiscard]] bool is_catching_up() const;  // every replica that is assigned here
   [[nodiscard]] bool is_assigned() const;     // any replica
   [[nodiscard]] BranchCounts branches() const;

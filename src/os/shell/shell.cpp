@@ -14,16 +14,6 @@ TrueTime first_probe_after(TrueTime time) {
   return time - time.time_since_epoch() % clock_probe_period + clock_probe_period;
 }
 
-bool is_command(const Datagram& datagram) {
-  Decoder decoder{datagram.bytes};
-  Header header;
-  Message message;
-  decoder.get(header);
-  decoder.set_format(header.format);
-  const Vote* vote = decoder.get(message) ? std::get_if<Vote>(&message) : nullptr;
-  return vote != nullptr && vote->ballot;
-}
-
 }  // namespace
 
 NodeShell::NodeShell(const NodeArgs& args, RecordRing records, const ChildContext& context)
@@ -61,7 +51,7 @@ void NodeShell::follow_lab_clock() {
 }
 
 void NodeShell::stop_if_command(const Datagram& datagram) {
-  if (!is_command(datagram) || !controls_->stop_before_command.exchange(false)) return;
+  if (!datagram.has_command || !controls_->stop_before_command.exchange(false)) return;
   controls_->stopped_itself_at = true_now();
   (void)std::raise(SIGSTOP);
 }
