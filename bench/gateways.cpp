@@ -255,7 +255,7 @@ nlohmann::json measure(const Flags& flags) {
   std::this_thread::sleep_for(warm_up);
   const lab::ResourceMeter meter{supervisor};
   const Served served = operate(scenario, access);
-  const double cores = meter.read().gateway_cores;
+  const double cores = meter.read(schedule).gateway_cores;
   nlohmann::json figures = figures_of(served, replicas->finish());
   figures["turbines"] = schedule.config.turbines;
   figures["gateway_cores"] = cores;

@@ -41,18 +41,31 @@ RunInfo claim_folder(const Scenario& scenario, std::span<const Schedule> plans,
 std::map<os::Core, Instances> nodes_by_core(const Schedule& schedule,
                                             const Supervisor& supervisor) {
   const std::vector<os::Core> anywhere = os::allowed_cores();
+  const GroupTable groups{schedule};
   std::map<os::Core, Instances> present;
   for (const Instance each : all_instances(schedule)) {
     const NodeId node = each.node;
     if (node.is_gateway() || node.is_monitor()) continue;
     const auto pinned = supervisor.core_of(each);
     for (const os::Core core : pinned ? std::vector{*pinned} : anywhere) {
-      present[core].push_back(each);
+      std::ranges::copy(groups.parts_of({each}), std::back_inserter(present[core]));
     }
     if (const auto fallback = supervisor.fallback_of(each)) present.try_emplace(*fallback);
   }
   for (const os::Core core : supervisor.relief_cores()) present.try_emplace(core);
   return present;
+}
+
+// The checker judges each unit, so a controller's move is recorded for each of its replicas.
+std::deque<CoreMove> moves_of_replicas(const Schedule& last, const Supervisor& supervisor) {
+  const GroupTable groups{last};
+  std::deque<CoreMove> moves;
+  for (const CoreMove& move : supervisor.moves()) {
+    for (const Instance replica : groups.parts_of({move.node})) {
+      moves.emplace_back(move).node = replica;
+    }
+  }
+  return moves;
 }
 
 // Starts the thread that runs the scenario's events on time, and keeps the runner's schedule
@@ -88,10 +101,11 @@ class Drill {
     }
     const bool played_out = play(await_first_commands());
     supervisor_.stop();
-    const StallSummary stalls = stall_detector_.finish(records_, info_, supervisor_.moves());
+    const StallSummary stalls =
+        stall_detector_.finish(records_, info_, moves_of_replicas(plans_.back(), supervisor_));
     options_.log(
         fmt::format("Meanwhile cores stalled for {} slots or more {} times, for at most {:.1f} ms. "
-                    "Replicas changed cores {} times.",
+                    "Controllers changed cores {} times.",
                     stall_slots, stalls.count, in_ms(stalls.longest), supervisor_.moves().size()));
     info_.steal_percent = stalls.steal_percent;
     info_.records_dropped = supervisor_.records_dropped();
@@ -176,7 +190,7 @@ class Drill {
     runner.finish();
     info_.judged_from = first_commanded;
     info_.judged_until = std::min(end, os::true_now());
-    info_.resources = meter.read();
+    info_.resources = meter.read(stages.plan_in_force());
     options_.on_end();
     add_stage_results(stages.finish());
 
@@ -225,6 +239,10 @@ class Drill {
 void run_drill(const Scenario& scenario, const DrillOptions& options) {
   if (scenario.array.whole_gateways) {
     throw InputError("whole_gateways is for the simulator: run this scenario with `tidal sim`");
+  }
+  for (const ScenarioEvent& event : scenario.events) {
+    if (!std::holds_alternative<verb::LoseRows>(event.verb)) continue;
+    throw InputError("lose_rows is for the simulator: run this scenario with `tidal sim`");
   }
   Drill{scenario, options}.run();
 }

@@ -70,13 +70,13 @@ void ResourceMeter::sample_libraries() {
   seen_ = std::move(alive);
 }
 
-ResourceUse ResourceMeter::read() const {
+ResourceUse ResourceMeter::read(const Schedule& schedule) const {
   const CpuTotals now = spent();
   const double elapsed_s = in_s(now.by - at_start_.by);
   return {.controller_cores = in_s(now.controllers - at_start_.controllers) / elapsed_s,
           .plant_cores = in_s(now.plants - at_start_.plants) / elapsed_s,
           .gateway_cores = in_s(now.gateways - at_start_.gateways) / elapsed_s,
-          .controller_pss_kib = mean_controller_pss_kib(),
+          .controller_pss_kib = pss_kib_per_replica(schedule),
           .steal_s = now.steal_s && at_start_.steal_s
                          ? std::optional{*now.steal_s - *at_start_.steal_s}
                          : std::nullopt};
@@ -93,28 +93,20 @@ ResourceMeter::CpuTotals ResourceMeter::spent() const {
   return total;
 }
 
-std::set<pid_t> ResourceMeter::replica_processes() const {
-  std::set<pid_t> running;
-  for (const Instance each : supervisor_.processes()) {
-    const auto process = each.node.is_replica() ? supervisor_.pid_of(each) : std::nullopt;
-    if (process) running.insert(*process);
-  }
-  return running;
-}
-
-double ResourceMeter::mean_controller_pss_kib() const {
+double ResourceMeter::pss_kib_per_replica(const Schedule& schedule) const {
   double total_kib = 0;
   for (const auto& [id, process] : seen_) {
     if (process.is_library) total_kib += pss_kib(id).value_or(0);
   }
-  int counted = 0;
-  for (const pid_t process : replica_processes()) {
-    if (const auto kib = pss_kib(process)) {
-      total_kib += *kib;
-      ++counted;
-    }
+  std::size_t replicas = 0;
+  for (const Instance each : supervisor_.processes()) {
+    const auto process = each.node.is_replica() ? supervisor_.pid_of(each) : std::nullopt;
+    const auto kib = process ? pss_kib(*process) : std::nullopt;
+    if (!kib || each.node.unit >= schedule.units.size()) continue;
+    total_kib += *kib;
+    replicas += schedule.units[each.node.unit].group.units().size();
   }
-  return counted == 0 ? 0 : total_kib / counted;
+  return replicas == 0 ? 0 : total_kib / static_cast<double>(replicas);
 }
 
 }  // namespace tidal::lab

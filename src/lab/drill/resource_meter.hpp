@@ -1,7 +1,7 @@
 // Measures the CPU time and memory that a drill's processes use, for the report.
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "record/run_info.hpp"
 #include "site/supervisor/supervisor.hpp"
@@ -19,7 +19,7 @@ class ResourceMeter {
 
   // Mean CPU use since the start, and memory use now. Reading a process's memory map delays its
   // page faults, so call this only after the judged window has closed.
-  [[nodiscard]] ResourceUse read() const;
+  [[nodiscard]] ResourceUse read(const Schedule& schedule) const;
 
  private:
   struct CpuTotals {
@@ -35,9 +35,8 @@ class ResourceMeter {
     Duration used{};
   };
 
-  [[nodiscard]] std::set<pid_t> replica_processes() const;
   [[nodiscard]] CpuTotals spent() const;
-  [[nodiscard]] double mean_controller_pss_kib() const;
+  [[nodiscard]] double pss_kib_per_replica(const Schedule& schedule) const;
 
   const Supervisor& supervisor_;
   std::map<pid_t, SeenProcess> seen_;

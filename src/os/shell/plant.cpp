@@ -262,8 +262,9 @@ void run_turbines(const ChildContext& context, const TurbineMaker& make) {
     for (const NodeConfig& config : node.units) {
       const TurbineId id = config.self.unit;
       const NodeShell& shell = group.shell();
-      turbines.push_back(make({config, args, shell.first_incarnation(), shell.now(), store.found(id),
-                               meters.energy_j(id), retained.of(id), shell.controls()}));
+      turbines.push_back(
+          make({config, args, shell.first_incarnation(), shell.now(), store.found(id),
+                meters.energy_j(id), retained.of(id), shell.controls()}));
       group.add(*turbines.back());
     }
     if (group.is_empty()) continue;

@@ -22,9 +22,7 @@ constexpr Duration log_period = 200ms;
 class UnmappedTurbine final : public os::HostedTurbine {
  public:
   UnmappedTurbine(const os::TurbineSetting& setting, const TurbineDiskState& found)
-      : HostedTurbine(setting.config.self.unit),
-        state_(found),
-        energy_j_(setting.energy_j) {
+      : HostedTurbine(setting.config.self.unit), state_(found), energy_j_(setting.energy_j) {
     if (const std::optional<Proof> retained = setting.retained.read()) state_.proof = retained;
   }
 
