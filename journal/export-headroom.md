@@ -30,3 +30,29 @@ We did not try a fixed headroom, since X2 leaves only 1.5% for it. Nor did we le
 
 In waves of 30% the farm is up to a third under its limit, since X1 comes before X2. In the flood and the storm of the scenarios, farms still keep to X2.
 A gateway that takes over learns the room afresh.
+
+## Under a library
+
+The room is learned, so it cannot cover the first excess. A library made such excesses in ordinary storms ([LOOP-4](bugs/loop-4.md)), where the shipped law makes none.
+We first guessed that the gateway left too little room. But the trace showed the rotor at 115% of rated speed in a flow that rose by only 0.15 m/s each second.
+The limiter held 106% to 110%, just under the generator's guard, and followed the library towards fine pitch at the drive's full rate.
+
+The table has the worst 10 s mean above a fixed cap of 50 to 400 kW, in storms of 200 s with drives of 0.5, 1 and 10 Hz. Each cell is 12 cases of 4 to 150 seeds.
+The swinging library jumps between 0° and 40°. The shipped law is at most 0.1% over.
+
+| Speed that the limiter holds | Who sets the pace towards fine pitch | Example library | ROSCO | Swinging library |
+|---|---|---|---|---|
+| 106% to 110%, as before | the library | 7.8% | 2.0%, at 10 Hz | 4.4% |
+| 106% to 110% | the limiter | 25.5% | 2.0% | 4.4% |
+| 103% | the library | 0.1% | 0.0% | 1.8% |
+| 103% | the limiter | 0.9% | 0.0% | 0.1% |
+| 101% | the library | 0.1% | 0.0% | 1.7% |
+| **101%** | **the limiter** | 0.1% | 0.0% | 0.1% |
+| 100% | the limiter | 0.1% | 0.0% | 0.1% |
+
+Neither change is enough alone, and the second alone is far worse. At 100% ROSCO no longer sees rated speed, and gave 1.8% less than a cap of 400 kW with the slowest drive.
+At 101% it gives the cap. The example's blades then travel 1.1 to 1.4°/s on the slowest drive, where they travelled 5.0 to 5.7°/s.
+Both changes apply only under a limit on power, so an unlimited turbine is the library's as much as before.
+
+One test changed. `LibraryLaw.HandsACurtailedRotorBackWithinItsPowerLimit` needs a rotor above 107% of rated speed at a low power, which a limit no longer produces.
+Its library now asks for that low power itself, and the limit comes with the switch of law. Its demands are the same.

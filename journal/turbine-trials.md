@@ -16,7 +16,7 @@ The scripts were thrown away, and no trial here is in CI.
 | 4 | ROSCO's own shutdown takes 60 s to latch. A crash or an orderly restart of the plant in that time took the turbine back to 497 kW. A library that parks at 70° never latches by itself. | drives wrongly | Open, as SHORE-11. |
 | 5 | A library that begins feathered or braked, or opens its contactor below its cut-in speed, counts as shut down. `tidal law test` refuses it. | availability | The manual now says so. |
 | 6 | A library's brake was ignored once a cut-out had begun, and the turbine ran again after the storm. | drives wrongly | Fixed in 98326cbb. The same trial now latches. |
-| 7 | The example library, with a drive of 0.5 Hz, took the farm 3.38% over its export limit. See below. | drives wrongly | Open, as [LOOP-4](bugs/loop-4.md). |
+| 7 | The example library, with a drive of 0.5 Hz, took the farm 3.38% over its export limit. See below. | drives wrongly | Fixed, as [LOOP-4](bugs/loop-4.md). |
 | 8 | A restart two seconds after a passed proof test latched `pitch and its demand disagree`, on one turbine of four. The plant's log had no line for it. A second restart worked. | availability | Open, as [PROOF-4](bugs/proof-4.md). |
 | 9 | After ratings of 500, 400 and again 500 kW, `tidal init` said that the saved limits were at most the old rating. But the turbines went back to their earlier 500 and 450 kW. | answers wrongly | Fixed. `tidal init` now says that such a limit counts in full again. |
 

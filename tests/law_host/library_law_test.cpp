@@ -220,15 +220,19 @@ TEST(LibraryLaw, GivesALibraryTheRatingsAndTheLastCommandInOpenFastsRecords) {
     EXPECT_NEAR(library.records.at(number), value, std::abs(value) / 1'000) << number;
 }
 
-// Such a library leaves it to the limiter to hold the rotor, well above rated speed.
+// Such a library leaves it to the limiter to hold the rotor, well above rated speed. The limit
+// comes with the switch, since under a limit the limiter would have held rated speed.
 TEST(LibraryLaw, HandsACurtailedRotorBackWithinItsPowerLimit) {
   for (const std::int32_t limit_w : {20'000, 75'000, 250'000}) {
-    FakeDiscon library{[] { return DisconDemand{0, 8'300}; }};
+    const double held_rad_s = highest_held_speed * reference_model.speed_rad_s();
+    const double torque_nm = limit_w / (reference_model.watts_per_torque_and_speed() * held_rad_s);
+    FakeDiscon library{[&] { return DisconDemand{0, torque_nm}; }};
     LibraryLaw law{library, 10ms};
     Turbine turbine;
-    turbine.loop.setpoints.power_limit_w = limit_w;
     turbine.run_for(law, 60s);
     ASSERT_GT(turbine.loop.rotor().speed_rad_s(), 1.07 * reference_model.speed_rad_s());
+    ASSERT_NEAR(turbine.loop.rotor().power_w(), limit_w, 0.02 * limit_w);
+    turbine.loop.setpoints.power_limit_w = limit_w;
     const InstalledLaw installed = install(pitch_and_brake);
     BuiltInLaw shipped{installed};
     turbine.handover = turbine.loop.actuation;

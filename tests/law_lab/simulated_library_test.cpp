@@ -70,6 +70,13 @@ TEST_P(ALibrary, MissesNoCycleForALeaderAnEmptyDiskOrASwitch) {
   EXPECT_EQ(run.report.figures.unserved, 0U);
 }
 
+TEST_P(ALibrary, KeepsToTheExportLimitOnASlowDriveInAStorm) {
+  Scenario scenario =
+      load_scenario(TIDAL_SOURCE_DIR "/tests/law_lab/library-on-a-slow-drive-in-a-storm.toml");
+  scenario.law = library();
+  EXPECT_LE(play(scenario).report.figures.export_over_percent_max.value_or(100), 0.5);
+}
+
 TEST_P(ALibrary, KeepsTheFullLoadThroughASwitchEitherWay) {
   Scenario scenario = under(
       library(),

@@ -57,6 +57,10 @@ constexpr double guard_width = 0.065;  // from no torque to the peak
 // A limiter holds the speed this much lower for each second of the drive's lag, as it needs room.
 constexpr double limiters_caution_per_s = 0.08;
 
+// Under a limit on power it holds this share of rated speed. That is just enough for the other law
+// to see rated speed and ask for full load, and leaves the rotor the room that this law gives it.
+constexpr double held_speed_under_limit = 1.01;
+
 // Anti-windup: a demand that is this much finer than the blades, beyond their lag, waits for them.
 constexpr double waiting_deg = 6;
 constexpr double end_stop_deg = 5;  // how far short of feather real blades may stop
@@ -103,6 +107,10 @@ struct StepInput {
 
 double step_in_s(const LawInput& input) {
   return in_s(std::clamp(input.elapsed, 0ns, longest_step));
+}
+
+bool is_power_limited(const LawInput& input) {
+  return input.export_cap_w || input.setpoints.power_limit_w < input.ratings.power_w;
 }
 
 StepInput step_input(const LawInput& input) {
@@ -306,8 +314,11 @@ Actuation pitch_and_brake_law(LawMemory& memory, const LawInput& input) {
 Actuation pitch_and_brake_limiter(LawMemory& memory, const LawInput& input) {
   StepInput now = step_input(input);
   now.tuned = tuned_values({});
-  if (input.setpoints.speed_limit_urad_s >= input.ratings.speed_urad_s)
-    now.headroom = highest_held_speed - limiters_caution_per_s * input.ratings.pitch_lag_s();
+  if (input.setpoints.speed_limit_urad_s >= input.ratings.speed_urad_s) {
+    now.headroom = is_power_limited(input)
+                       ? held_speed_under_limit
+                       : highest_held_speed - limiters_caution_per_s * input.ratings.pitch_lag_s();
+  }
   return step(memory, input, now);
 }
 
@@ -315,8 +326,8 @@ ChosenPitch choose_pitch(LawMemory& memory, double last_deg, double wanted_deg,
                          const LawInput& input) {
   PitchLawState state = load_state(memory, input.ratings);
   const double limiters_deg = state.pitch.demand_deg();
-  const bool yields =
-      wanted_deg >= limiters_deg || (state.has_yielded != 0 && limiters_deg <= last_deg);
+  const bool may_lower = state.has_yielded != 0 && !is_power_limited(input);
+  const bool yields = wanted_deg >= limiters_deg || (may_lower && limiters_deg <= last_deg);
   if (yields) {
     const double reach_deg = input.ratings.pitch_rate_deg_s * step_in_s(input);
     state.pitch.continue_from(

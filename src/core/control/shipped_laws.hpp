@@ -33,7 +33,9 @@ struct ChosenPitch {
   bool is_limiters;
 };
 // The other law has the pitch until the limiter must add to it, and again once it asks for as much.
-// The limiter follows whichever is chosen, so it takes over without a bump or a delay.
+// The limiter follows whichever is chosen, so it takes over without a bump or a delay. Under a
+// limit on power the other law may add pitch, but takes it away no faster than the limiter would:
+// a rotor that then ran too fast could be caught only with power above the limit.
 ChosenPitch choose_pitch(LawMemory& memory, double last_deg, double wanted_deg,
                          const LawInput& input);
 
