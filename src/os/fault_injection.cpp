@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "os/clocks.hpp"
+#include "os/rated_link.hpp"
 
 namespace tidal::os {
 namespace {
@@ -37,6 +38,13 @@ std::vector<T> reserved(std::size_t capacity) {
 
 static_assert(std::atomic<Duration>::is_always_lock_free);
 static_assert(std::atomic<SensorFault>::is_always_lock_free);
+
+// On one network.
+struct MachineLinks {
+  Address address;
+  RatedLink out;
+  RatedLink in;
+};
 
 template <typename T>
 std::span<T> take(std::span<std::byte>& memory, std::size_t count) {
@@ -113,6 +121,10 @@ struct alignas(FaultControls) LabMemory::LabHeader {
   std::size_t nodes = 0;
   std::atomic<bool> has_routes;  // while false, senders skip the route lookup
   std::array<Impairment, most_impairments> impairments;
+  double mbit_s = 0;
+  std::atomic<std::size_t> rated_machines;  // how many of the following, which are sorted
+  std::array<MachineLinks, most_networks*(limits::hosts + limits::turbines + limits::gateways)>
+      links;
 };
 
 LabMemory::LabMemory(std::vector<Instance> nodes)
@@ -139,10 +151,45 @@ LinkRoute LabMemory::route(Instance from, Instance to, NetworkIndex network) con
 
 Impairment& LabMemory::impairment(std::size_t number) const { return header().impairments[number]; }
 
+void LabMemory::limit_rates(double mbit_s, std::vector<Address> machines) const {
+  std::ranges::sort(machines);
+  for (std::size_t nth = 0; nth < machines.size(); ++nth) {
+    header().links.at(nth).address = machines[nth];
+  }
+  header().mbit_s = mbit_s;
+  header().rated_machines = machines.size();
+}
+
+// The sender takes a place in both queues at once, and the datagram waits for the longer. So a
+// sender whose own queue is long holds up nobody else at the receiver.
+std::optional<Duration> LabMemory::queue(const UdpSocket& from, Address to,
+                                         std::size_t bytes) const {
+  const std::span machines = std::span{header().links}.first(header().rated_machines);
+  if (machines.empty()) return 0ns;
+  const auto machine_at = [&](Address address) -> MachineLinks* {
+    for (const Address name : {address, Address{address.ip, 0}}) {
+      const auto found = std::ranges::lower_bound(machines, name, {}, &MachineLinks::address);
+      if (found != machines.end() && found->address == name) return &*found;
+    }
+    return nullptr;
+  };
+  MachineLinks* sender = machine_at(from.address());
+  MachineLinks* receiver = machine_at(to);
+  if (sender == nullptr || receiver == nullptr || sender == receiver) return 0ns;
+  const TrueTime now = true_now();
+  const std::optional<Duration> out = sender->out.enqueue(bytes, now, header().mbit_s);
+  const auto in = out ? receiver->in.enqueue(bytes, now, header().mbit_s) : std::nullopt;
+  return in ? std::max(out, in) : std::nullopt;
+}
+
 void LabMemory::send(const UdpSocket& socket, Instance from, LinkRoute route, Address to,
                      Bytes datagram) const {
   const CopyDelays copies = draw_delays(impairment(route.impairment), controls(from).link_random);
-  for (const Duration delay : copies) send_delayed(socket, to, datagram, delay);
+  for (const Duration delay : copies) {
+    if (const std::optional<Duration> wait = queue(socket, to, datagram.size())) {
+      send_delayed(socket, to, datagram, delay + *wait);
+    }
+  }
   if (route.copy_to_forger && !copies.empty()) socket.send(controls(from).forger, datagram);
 }
 

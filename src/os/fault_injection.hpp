@@ -158,6 +158,10 @@ class LabMemory {
   // Each impairment is written once, before any route refers to it.
   [[nodiscard]] Impairment& impairment(std::size_t number) const;
 
+  // From now on, whatever has a route also queues for its two machines' links. A machine is one
+  // port or, if that is zero, all the ports of an address. Call this at most once.
+  void limit_rates(double mbit_s, std::vector<Address> machines) const;
+
   // Sends the datagram as its route says.
   void send(const UdpSocket& socket, Instance from, LinkRoute route, Address to,
             Bytes datagram) const;
@@ -169,6 +173,8 @@ class LabMemory {
   using RouteNumbers = std::array<std::atomic<std::uint16_t>, most_networks>;
 
   void find_parts();
+  [[nodiscard]] std::optional<Duration> queue(const UdpSocket& from, Address to,
+                                              std::size_t bytes) const;
   [[nodiscard]] LabHeader& header() const;
   [[nodiscard]] std::size_t index_of(Instance node) const;
 

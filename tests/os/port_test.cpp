@@ -145,6 +145,27 @@ TEST(LabMemory, RoutesEachDirectionOfEachLinkByItself) {
   EXPECT_EQ(delivered_and_copied(nodes[1], nodes[2]), std::pair(1, 0));
 }
 
+TEST(LabMemory, DropsWhatAMachinesLinkCannotCarry) {
+  std::array<UdpSocket, 3> sockets{UdpSocket{any_port}, UdpSocket{any_port}, UdpSocket{any_port}};
+  const Instance node{NodeId::gateway(0)};
+  const LabMemory lab{{node}};
+  constexpr double mbit_s = 0.001;  // so a link takes its burst of 4,000 bytes, and then nothing
+  lab.limit_rates(mbit_s, {sockets[0].address(), sockets[1].address(), sockets[2].address()});
+  Inbox inbox;
+  const auto arrivals = [&](std::size_t from, std::size_t to) {
+    const std::array<std::byte, 900> datagram{};
+    for (int sent = 0; sent < 3; ++sent) {
+      lab.send(sockets.at(from), node, {.impairment = 1}, sockets.at(to).address(), datagram);
+    }
+    sleep_until(true_now() + 20ms);
+    return sockets.at(to).receive(inbox).size();
+  };
+  EXPECT_EQ(arrivals(0, 1), 3U);
+  EXPECT_EQ(arrivals(0, 2), 1U);  // the sender's link is full
+  EXPECT_EQ(arrivals(2, 1), 1U);  // and now the receiver's
+  EXPECT_EQ(arrivals(1, 0), 3U);  // but not in the other direction
+}
+
 TEST(DelayQueue, GivesABacklogInTheOrderInWhichItWasDue) {
   UdpSocket socket{any_port};
   sleep_until(true_now() + 100ms);  // the kernel turns stamping on in the background

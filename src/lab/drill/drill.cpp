@@ -91,7 +91,11 @@ std::jthread start_runner_thread(ScenarioRunner& runner, Schedule& schedule,
 class Drill {
  public:
   Drill(const Scenario& scenario, const DrillOptions& options)
-      : scenario_(scenario), options_(options) {}
+      : scenario_(scenario), options_(options) {
+    if (const auto mbit_s = scenario.network.link_mbit_s) {
+      link_faults_.limit_rates(*mbit_s, plans_.back());
+    }
+  }
 
   void run() {
     if (supervisor_.housekeeping_cores().empty()) {

@@ -104,6 +104,21 @@ LinkFaults::LinkFaults(std::span<const Schedule> plans, const os::LabMemory& lab
   }
 }
 
+void LinkFaults::limit_rates(double mbit_s, const Schedule& last) {
+  std::vector<Address> machines;
+  const auto add = [&](Address machine) {
+    std::ranges::copy(last.on_each_network(machine), std::back_inserter(machines));
+  };
+  for (const HostConfig& host : last.config.hosts) add({parse_ip(host.ports.address).value_or(0)});
+  for (const StationPlan& station : last.stations) add(last.units[station.first].turbine_address);
+  std::ranges::for_each(last.gateways, add);
+  lab_.limit_rates(mbit_s, std::move(machines));
+  least_number_ = 1;
+  for (auto& [node, routes] : routes_) {
+    for (auto& link : routes) reroute(node, link);
+  }
+}
+
 void LinkFaults::set_links(const LinkTable& links, WorkerPool& pool) {
   links_ = links;
   pool.for_each(nodes_, [this](Instance node) {
@@ -130,7 +145,7 @@ void LinkFaults::reroute(Instance from, Routes::value_type& link) {
 // Adds the impairment to the block if it is new. All threads of the pool call this at once, nearly
 // always with a known one.
 std::uint16_t LinkFaults::number_of(const Impairment& impairment) {
-  std::uint16_t number = 0;
+  std::uint16_t number = least_number_;
   const auto find = [&] {
     for (; number < impairments_; ++number) {
       if (lab_.impairment(number) == impairment) return true;

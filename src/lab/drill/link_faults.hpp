@@ -61,6 +61,9 @@ class LinkFaults {
   LinkFaults(std::span<const Schedule> plans, const os::LabMemory& lab,
              const std::vector<os::Core>& housekeeping_cores, Random random);
 
+  // Gives every host, station and gateway that rate on each network. Call it before any fault.
+  void limit_rates(double mbit_s, const Schedule& last);
+
   void set_links(const LinkTable& links, WorkerPool& pool);
   void set_garbage(Instance victim, GarbageRates per_s);
 
@@ -77,6 +80,7 @@ class LinkFaults {
   LinkTable links_;
   GarbageSender garbage_;
   std::atomic<std::uint16_t> impairments_ = 1;  // how many the block has; 0 is the healthy link
+  std::uint16_t least_number_ = 0;  // of an impairment; a sender bypasses the block for number 0
   std::mutex adding_impairment_;
 };
 
