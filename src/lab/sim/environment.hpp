@@ -90,7 +90,7 @@ struct Environment {
   const Scenario& scenario;
   Schedule& schedule;  // the newest that any machine has
   Recorder record;
-  const Trace& trace;
+  std::optional<Tracer> tracer;
   Random random;
   Overload overload{};
   BranchCounts branches{};  // of every replica that has ended
@@ -106,6 +106,9 @@ struct Environment {
   std::function<void(NodeId, const DiskState&)> on_synced{};
 
   [[nodiscard]] TrueTime now() const { return queue.now(); }
+  void trace(Instance node, std::string_view what) const {
+    if (tracer) tracer->fault(now(), node, what);
+  }
 };
 
 }  // namespace tidal::lab::sim

@@ -20,10 +20,18 @@ std::size_t most_nodes_beside(NodeId node, const Schedule& schedule) {
 
 }  // namespace
 
+// A host is known by its monitor's id, and a station by its first turbine.
+MachineLinks& SimulatedNetwork::machine_of(Instance instance, const Schedule& schedule) {
+  const NodeId node = instance.node;
+  if (node.is_gateway()) return machines_[node];
+  if (!node.is_turbine()) return machines_[NodeId::monitor(instance.host)];
+  return machines_[NodeId::turbine(schedule.stations[schedule.station_of(node.unit)].first)];
+}
+
 SimulatedPort& SimulatedNetwork::port_of(Instance instance, const Schedule& schedule) {
   const NetworkAddresses addresses = schedule.on_each_network(schedule.address_of(instance));
   SimulatedPort& port = ports_
-                            .try_emplace(addresses[0], env_, instance.host,
+                            .try_emplace(addresses[0], env_, instance.host, machine_of(instance, schedule),
                                          most_nodes_beside(instance.node, schedule),
                                          static_cast<NetworkIndex>(addresses.size()))
                             .first->second;
@@ -54,15 +62,23 @@ LinkLayer::ImpairmentNumbers SimulatedNetwork::impairments_between(Instance from
   return numbers;
 }
 
-void SimulatedNetwork::send(const Envelope& envelope) {
+void SimulatedNetwork::send(const Envelope& envelope, MachineLinks& sender) {
   const Destination& to = envelope.destination;
-  const CopyDelays arrivals = draw_delays(impairments_[to.impairment], env_.random);
-  env_.trace.envelope(env_.now(), envelope, arrivals);
+  const auto& healthy = env_.scenario.network;
   const auto listener = listeners_.find(key_of(to.address));
+  const bool is_rated = healthy.link_mbit_s &&
+                        (listener == listeners_.end() || &listener->second->machine() != &sender);
+  CopyDelays arrivals = draw_delays(impairments_[to.impairment], env_.random);
+  if (is_rated) {
+    const std::optional<Duration> queued =
+        sender.out.at(to.network).enqueue(envelope.bytes.size(), env_.now(), *healthy.link_mbit_s);
+    if (!queued) arrivals.clear();
+    for (Duration& delay : arrivals) delay += queued.value_or(0ns);
+  }
+  if (env_.tracer) env_.tracer->envelope(env_.now(), envelope, arrivals);
   if (arrivals.empty() || listener == listeners_.end()) return;
 
   if (!attackers_.empty()) attacker_of(envelope.to).generator.capture(envelope.bytes);
-  const auto& healthy = env_.scenario.network;
   const bool is_turbines = envelope.from.is_turbine() || envelope.to.node.is_turbine();
   const Duration least = healthy.delay + (is_turbines ? healthy.turbine_extra : 0ns);
   constexpr Duration longest_loopback = 70us;
@@ -72,8 +88,24 @@ void SimulatedNetwork::send(const Envelope& envelope) {
   for (const Duration delay : arrivals) {
     const Duration wire = least + draw_between(env_.random, 0ns, healthy.jitter);
     const Duration trip = (stays_on_host ? std::min(wire, longest_loopback) : wire) + delay;
-    env_.queue.at(env_.now() + trip, *listener->second, pack(envelope.bytes, to.network).token());
+    SimulatedPort& port = *listener->second;
+    Packet& packet = pack(envelope.bytes, to.network);
+    if (is_rated) {
+      env_.queue.after(trip, [this, &port, &packet] { queue_for(port, packet); });
+    } else {
+      env_.queue.at(env_.now() + trip, port, packet.token());
+    }
   }
+}
+
+// Passes a packet over the link into the port's machine.
+void SimulatedNetwork::queue_for(SimulatedPort& port, Packet& packet) {
+  const std::optional<double> mbit_s = env_.scenario.network.link_mbit_s;
+  if (!mbit_s) return port.handle(packet.token());
+  const std::optional<Duration> queued =
+      port.machine().in.at(packet.network).enqueue(packet.payload.size(), env_.now(), *mbit_s);
+  if (!queued) return recycle(packet);
+  env_.queue.at(env_.now() + *queued, port, packet.token());
 }
 
 bool SimulatedNetwork::is_cut(Instance from, Instance to) const {
@@ -115,7 +147,7 @@ void SimulatedNetwork::flood(Attacker& attacker, NetworkIndex network, Duration 
   env_.queue.after(gap, [this, &attacker, number = attacker.flood, network, mean_gap] {
     if (attacker.flood != number) return;
     if (attacker.port != nullptr)
-      attacker.port->handle(pack(attacker.generator.next(), network).token());
+      queue_for(*attacker.port, pack(attacker.generator.next(), network));
     flood(attacker, network, mean_gap);
   });
 }

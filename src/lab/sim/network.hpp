@@ -1,5 +1,5 @@
-// The simulated network. It carries datagrams between ports, applies the cuts and degradations
-// that are in force, and sends an attacker's garbage.
+// The simulated network. It carries datagrams between ports at the rate of their machines' links,
+// applies the cuts and degradations that are in force, and sends an attacker's garbage.
 #pragma once
 
 #include <bit>
@@ -42,7 +42,7 @@ class SimulatedNetwork {
 
   // Numbers what the link suffers on each network, for LinkLayer::put.
   LinkLayer::ImpairmentNumbers impairments_between(Instance from, Instance to);
-  void send(const Envelope& envelope);
+  void send(const Envelope& envelope, MachineLinks& sender);
 
   Packet& pack(Bytes bytes, NetworkIndex network = 0);
   void recycle(Packet& packet) { unused_.push_back(&packet); }
@@ -59,10 +59,13 @@ class SimulatedNetwork {
     std::uint64_t flood = 0;        // counts changes of rate, each of which ends the previous flood
   };
 
+  MachineLinks& machine_of(Instance instance, const Schedule& schedule);
+  void queue_for(SimulatedPort& port, Packet& packet);
   Attacker& attacker_of(Instance victim);
   void flood(Attacker& attacker, NetworkIndex network, Duration mean_gap);
 
   Environment& env_;
+  std::map<NodeId, MachineLinks> machines_;
   std::map<Address, SimulatedPort> ports_;                       // by their addresses on network 0
   std::unordered_map<std::uint64_t, SimulatedPort*> listeners_;  // by every address
   std::vector<Impairment> impairments_{Impairment{}};            // by number

@@ -1,12 +1,14 @@
 #include "lab/sim/node_processes.hpp"
 
+#include <fmt/format.h>
+
 #include "gateway/link/reconfigurer.hpp"
 #include "os/law_guard.hpp"
 
 namespace tidal::lab::sim {
 namespace {
 
-// Spreads the replicas' saves as they are spread on the most crowded real disk.
+// Spreads the controllers' saves as they are spread on the most crowded real disk.
 std::uint8_t disk_turn_of(NodeId replica) {
   return static_cast<std::uint8_t>((5 * replica.unit + 8 * replica.index) %
                                    limits::disk_stagger_cycles);
@@ -14,192 +16,247 @@ std::uint8_t disk_turn_of(NodeId replica) {
 
 }  // namespace
 
-ReplicaProcess::ReplicaProcess(Environment& env, Instance id)
-    : SimulatedProcess(env, id), disk_(env, Store::file_bytes()) {}
+ControllerProcess::ControllerProcess(Environment& env, Instance id, const Group& group)
+    : SimulatedProcess(env, id), units_(group.size), disk_(env, os::GroupStore::file_bytes(group)) {}
 
-void ReplicaProcess::remove() {
+void ControllerProcess::remove() {
   set_wanted(false);
   disk_.erase();
 }
 
-void ReplicaProcess::flip_state_bit(std::size_t bit, bool anywhere) {
-  if (!replica_) return;
-  env().trace.fault(env().now(), instance(), "has a bit flipped");
-  if (anywhere) return flips_.push_back(bit);
-  replica_->flip_state_bit(bit, false);  // as if during a wake, unseen by the checksum
+void ControllerProcess::flip_state_bit(TurbineId unit, std::size_t bit, bool anywhere) {
+  if (!controller_) return;
+  env().trace(instance(), fmt::format("has a bit of unit {} flipped", unit));
+  if (anywhere) return flips_.push_back({unit, bit});
+  controller_->flip_state_bit(unit, bit, false);  // as if during a wake, unseen by the checksum
 }
 
-// Bits flip just before a wake, so that the simulator's own probes never read a corrupt replica.
-// Nothing else changes a sleeping replica, so the checksum is computed only when there is a flip.
-bool ReplicaProcess::finds_memory_corrupt() {
+// Bits flip just before a wake. Nothing else changes a sleeping controller, so the node's checksum
+// is computed only when there is a flip. A bit of what the units share is a fault of them all.
+bool ControllerProcess::finds_memory_corrupt() {
   if (flips_.empty()) return false;
-  const Hash at_sleep = replica_->checksum();
-  for (const std::size_t bit : std::exchange(flips_, {})) {
-    replica_->flip_state_bit(bit, true);
-    if (replica_->checksum() == at_sleep) continue;
-    record(Event{{}, EventKind::corrupt, id().index});
+  const Hash at_sleep = controller_->checksum();
+  std::vector<NodeId> parts;
+  for_each_unit([&](NodeId part, Duration /*lead*/) { parts.push_back(part); });
+  for (const auto [unit, bit] : std::exchange(flips_, {})) {
+    controller_->flip_state_bit(unit, bit, true);
+    units_[unit - id().unit].may_be_corrupt = true;
+    if (controller_->checksum() == at_sleep) continue;
+    controller_->flip_state_bit(unit, bit, true);  // so that the simulator can read its last counts
+    for (const NodeId part : parts) {
+      if (part.unit != unit) {
+        record(part, Fault{.kind = FaultKind::corrupt_state, .until = env().now()});
+      }
+      record(part, Event{{}, EventKind::corrupt, part.index});
+    }
     return true;
   }
   return false;
 }
 
-std::optional<Epoch> ReplicaProcess::leader_epoch() const {
-  if (!replica_ || !replica_->is_leading()) return std::nullopt;
-  return decided_epoch_;
+std::optional<Epoch> ControllerProcess::leader_epoch(TurbineId unit) const {
+  const Unit& own = units_[unit - id().unit];
+  const Replica* replica = controller_ && !own.may_be_corrupt ? controller_->replica(unit) : nullptr;
+  if (replica == nullptr || !replica->is_leading()) return std::nullopt;
+  return own.decided_epoch;
 }
 
-void ReplicaProcess::boot(DiskFate disk) {
+void ControllerProcess::boot(DiskFate disk) {
   disk_.apply(disk);
-  store_.emplace(disk_, installed());
-  std::span<const HostedLaw> hosted;
-  if (env().scenario.law) {
-    library_ = std::make_unique<SimulatedLibrary>(env(), id().index);
-    hosted = library_->as_hosted();
+  const std::vector<NodeConfig> configs = linked_unit_configs();
+  store_.emplace(disk_, configs.front().group, 0, installed());
+  std::vector<UnitStart> starts;
+  for (const NodeConfig& config : configs) {
+    UnitStart& start = starts.emplace_back(
+        UnitStart{.config = config, .disk = store_->found(config.self.unit), .first_law = env().library});
+    if (!env().scenario.law) continue;
+    auto& library = units_[config.self.unit - id().unit].library;
+    library = std::make_unique<SimulatedLibrary>(env(), id().index);
+    start.hosted_laws = library->as_hosted();
   }
-  replica_ =
-      std::make_unique<Replica>(with_port_linked(node_config_of(instance(), schedule(), site_key)),
-                                ReplicaStart{.incarnation = incarnation(),
-                                             .disk = store_->found(),
-                                             .now = local_now(),
-                                             .laws = os::installed_laws(),
-                                             .hosted_laws = hosted,
-                                             .first_law = env().library,
-                                             .sync = env().scenario.clocks.sync,
-                                             .disk_turn = disk_turn_of(id()),
-                                             .build = {.formats = installed()}});
+  controller_ = std::make_unique<Controller>(ControllerStart{.incarnation = incarnation(),
+                                                             .now = local_now(),
+                                                             .laws = os::installed_laws(),
+                                                             .sync = env().scenario.clocks.sync,
+                                                             .disk_turn = disk_turn_of(id()),
+                                                             .build = {.formats = installed()}},
+                                             starts);
 }
 
-void ReplicaProcess::halt() {
+void ControllerProcess::halt() {
   BranchCounts& total = env().branches;
-  std::transform(total.begin(), total.end(), replica_->branches().begin(), total.begin(),
-                 std::plus{});
-  replica_.reset();
+  std::ranges::transform(total, controller_->branches(), total.begin(), std::plus{});
+  controller_.reset();
+  to_save_ = {};
   synced_.reset();
   flips_.clear();
   disk_.close();
 }
 
-Wake ReplicaProcess::advance(LocalTime now) {
-  if (const auto synced = std::exchange(synced_, std::nullopt)) replica_->save_finished(*synced);
-  const Wake wake = replica_->advance(now);
-  to_save_ = replica_->next_save();
-  if (to_save_ != nullptr) replica_->answer_with_save();
+void ControllerProcess::receive(const UnpackedFrame& frame, LocalTime arrived) {
+  controller_->lose_rows(draw_lost_rows());
+  deliver(*controller_, frame, arrived);
+}
+
+Wake ControllerProcess::advance(LocalTime now) {
+  if (const auto synced = std::exchange(synced_, std::nullopt)) controller_->save_finished(*synced);
+  const Wake wake = controller_->advance(now);
+  for (Unit& unit : units_) unit.may_be_corrupt = false;
+  to_save_ = controller_->take_saves();
   return wake;
 }
 
-void ReplicaProcess::on_frames_sealed() {
-  if (const DiskState* state = std::exchange(to_save_, nullptr)) save(*state);
+void ControllerProcess::on_frames_sealed() {
+  if (!to_save_.empty()) save(std::exchange(to_save_, {}));
 }
 
-void ReplicaProcess::record_log_entries() {
-  for (const ReplicaLogEntry& entry : replica_->log_entries()) {
-    if (const auto* decided = std::get_if<Decided>(&entry)) decided_epoch_ = decided->epoch;
-    if (const auto* taken = std::get_if<RevisionAssigned>(&entry)) {
-      env().taken_requests.add(id().unit, *taken);
+void ControllerProcess::record_log_entries() {
+  controller_->take_log_entries([this](NodeId part, const ReplicaLogEntry& entry) {
+    if (const auto* decided = std::get_if<Decided>(&entry)) {
+      units_[part.unit - id().unit].decided_epoch = decided->epoch;
     }
-  }
-  record_log_entries_of(*replica_);
+    if (const auto* taken = std::get_if<RevisionAssigned>(&entry)) {
+      env().taken_requests.add(part.unit, *taken);
+    }
+    record_log_entry(part, entry);
+  });
 }
 
-// A replica is far too large to prefetch entirely. What most steps use lies at and just after its
-// clock, its endpoint's counters, and its branch counts, which the outbox follows.
-void ReplicaProcess::prefetch_node(LoopStep next) const {
-  prefetch_bytes(&replica_->clock(), next == LoopStep::advance ? 1280 : 512);
-  if (next != LoopStep::advance)
-    prefetch_bytes(&replica_->traffic(), next == LoopStep::wake ? 320 : 64);
-  if (next != LoopStep::wake) prefetch_bytes(&replica_->branches() + 1, 256);
-}
-
-// As with the real saving thread, a kill can come before the write, or between it and the sync.
-void ReplicaProcess::save(const DiskState& state) {
-  env().assignments.update(id().unit, state.assignment);
-  later(draw_between(env().random, 20us, 300us), [this, state] {
-    const bool written = store_->write(state, state.setpoint_state.configuration.format);
+// As with the real saving thread, a kill can come before the writes, or between them and the sync.
+// The states are read only when they are written, since the controller must keep them until then.
+void ControllerProcess::save(std::span<const UnitSave> saves) {
+  for (const auto& [unit, state] : saves) env().assignments.update(unit, state->assignment);
+  later(draw_between(env().random, 20us, 300us), [this, saves] {
+    const bool written = std::ranges::all_of(
+        saves, [this](const UnitSave& each) { return store_->write(each.unit, *each.state); });
     const Duration latency = disk_.draw_latency();
-    later(latency, [this, state, written, latency] {
+    later(latency, [this, saves, written, latency] {
       synced_ = written && store_->sync();
-      if (*synced_ && env().on_synced) env().on_synced(id(), state);
+      if (*synced_ && env().on_synced) {
+        for (const auto& [unit, state] : saves) env().on_synced({unit, id().index}, *state);
+      }
       release_held_frames(*synced_);
-      if (latency > 1s) record(SlowSaveFinished{env().now() - latency});
+      if (latency > 1s) record_for_each_unit(SlowSaveFinished{env().now() - latency});
     });
   });
 }
 
-TurbineProcess::TurbineProcess(Environment& env, Instance id)
-    : SimulatedProcess(env, id), disk_(env, Store::file_bytes()) {
-  env.queue.every(1s, [this] { is_save_due_ = true; });
+StationProcess::StationProcess(Environment& env, Instance id, const Group& group)
+    : SimulatedProcess(env, id) {
+  while (turbines_.size() < group.size) turbines_.emplace_back(env);
+  env.queue.every(1s, [this] {
+    for (Turbine& turbine : turbines_) turbine.is_save_due = true;
+  });
 }
 
-void TurbineProcess::set_sensor(SensorFault fault) {
-  sensor_fault_ = fault;
-  if (turbine_) turbine_->set_sensor_fault(fault);
+void StationProcess::set_sensor(TurbineId turbine, SensorFault fault) {
+  Turbine& own = turbines_[turbine - id().unit];
+  own.sensor_fault = fault;
+  if (own.node) own.node->set_sensor_fault(fault);
 }
 
-void TurbineProcess::warn_of_power_failure() {
-  last_state_.proof = retained_;
-  if (store_->write(last_state_, installed().oldest())) store_->sync();
+void StationProcess::warn_of_power_failure() {
+  for (Turbine* turbine : in_service_) {
+    turbine->last_state.proof = turbine->retained;
+    if (turbine->store->write(turbine->last_state, installed().oldest())) turbine->store->sync();
+  }
 }
 
-void TurbineProcess::boot(DiskFate disk) {
-  if (disk != DiskFate::keep) retained_.reset();
-  disk_.apply(disk);
-  store_.emplace(disk_, installed());
+void StationProcess::serve_only(std::span<const NodeConfig> configs) {
+  in_service_.clear();
+  for (const NodeConfig& config : configs) {
+    in_service_.push_back(&turbines_[config.self.unit - id().unit]);
+  }
+}
+
+void StationProcess::boot(DiskFate disk) {
   const Scenario& scenario = env().scenario;
-  turbine_ = std::make_unique<SimulatedTurbine>(
-      with_port_linked(node_config_of(id(), schedule(), site_key)),
-      TurbineStart{.incarnation = incarnation(),
-                   .now = local_now(),
-                   .sync = scenario.clocks.sync,
-                   .disk_state = store_->found(),
-                   .retained = retained_,
-                   .first_cycle = scenario.array.first_cycle,
-                   .formats = installed()},
-      sea_of(scenario));
-  turbine_->set_sensor_fault(sensor_fault_);
-  retained_ = turbine_->proof();
-  last_state_ = turbine_->disk_state();
-  save();
+  const std::vector<NodeConfig> configs = linked_unit_configs();
+  serve_only(configs);
+  std::vector<StationUnit*> nodes;
+  for (const NodeConfig& config : configs) {
+    Turbine& turbine = turbines_[config.self.unit - id().unit];
+    if (disk != DiskFate::keep) turbine.retained.reset();
+    turbine.disk.apply(disk);
+    turbine.store.emplace(turbine.disk, installed());
+    const TurbineStart start{.incarnation = incarnation(),
+                             .now = local_now(),
+                             .disk_state = turbine.store->found(),
+                             .retained = turbine.retained,
+                             .first_cycle = scenario.array.first_cycle};
+    turbine.node = std::make_unique<LossyTurbine>(config, start, sea_of(scenario));
+    turbine.node->set_sensor_fault(turbine.sensor_fault);
+    nodes.push_back(turbine.node.get());
+  }
+  station_ = std::make_unique<Station>(
+      configs.front(), StationStart{incarnation(), local_now(), scenario.clocks.sync, installed()},
+      nodes);
+  for (Turbine* turbine : in_service_) {
+    turbine->retained = turbine->node->proof();
+    turbine->last_state = turbine->node->disk_state();
+    save(*turbine);
+  }
 }
 
-void TurbineProcess::halt() {
-  turbine_.reset();
-  is_saving_ = has_saved_ = false;
-  disk_.close();
+void StationProcess::halt() {
+  station_.reset();
+  has_saved_ = false;
+  for (Turbine& turbine : turbines_) {
+    turbine.node.reset();
+    turbine.is_saving = turbine.has_saved = false;
+    turbine.disk.close();
+  }
 }
 
-void TurbineProcess::receive(const UnpackedFrame& frame, LocalTime arrived) {
-  if (has_saved_) deliver(*turbine_, frame, arrived);
+void StationProcess::relink() {
+  const std::vector<NodeConfig> configs = linked_unit_configs();
+  station_->relink(configs);
+  serve_only(configs);
 }
 
-Wake TurbineProcess::advance(LocalTime now) {
-  const Wake wake = has_saved_ ? turbine_->advance(now) : Wake{now + schedule().config.timing.slot};
-  retained_ = turbine_->proof();
-  const TurbineDiskState before = std::exchange(last_state_, turbine_->disk_state());
-  is_save_due_ |= last_state_.differs_urgently_from(before) || turbine_->awaits_save();
-  if (is_save_due_ && !is_saving_) save();
+void StationProcess::receive(const UnpackedFrame& frame, LocalTime arrived) {
+  if (!has_saved_) return;
+  std::uint64_t lost = draw_lost_rows();
+  for (Turbine& turbine : turbines_) {
+    if (turbine.node) turbine.node->loses_rows = (lost & 1U) != 0;
+    lost >>= 1U;
+  }
+  deliver(*station_, frame, arrived);
+}
+
+Wake StationProcess::advance(LocalTime now) {
+  const Wake wake = has_saved_ ? station_->advance(now) : Wake{now + schedule().config.timing.slot};
+  for (Turbine* turbine : in_service_) {
+    const SimulatedTurbine& node = *turbine->node;
+    turbine->retained = node.proof();
+    const TurbineDiskState before = std::exchange(turbine->last_state, node.disk_state());
+    turbine->is_save_due |= turbine->last_state.differs_urgently_from(before) || node.awaits_save();
+    if (turbine->is_save_due && !turbine->is_saving) save(*turbine);
+  }
   return wake;
 }
 
-void TurbineProcess::prefetch_node(LoopStep next) const {
-  prefetch_bytes(turbine_.get(), 256);
-  prefetch_bytes(&turbine_->clock(), next == LoopStep::advance ? 1536 : 512);
+void StationProcess::record_log_entries() {
+  station_->take_log_entries(
+      [this](NodeId part, const TurbineLogEntry& entry) { record_log_entry(part, entry); });
 }
 
 // A plant saves all its turbines at once, so one turbine's save may wait for another's.
-void TurbineProcess::save() {
-  is_save_due_ = false;
-  is_saving_ = true;
-  later(draw_between(env().random, 500us, 16ms), [this] {
-    const Cycle used = last_state_.used;
-    const bool written = store_->write(last_state_, installed().oldest());
-    later(disk_.draw_latency(), [this, used, written] {
-      is_saving_ = false;
-      if (!written || !store_->sync()) {
-        is_save_due_ = true;
+void StationProcess::save(Turbine& turbine) {
+  turbine.is_save_due = false;
+  turbine.is_saving = true;
+  later(draw_between(env().random, 500us, 16ms), [this, &turbine] {
+    const Cycle used = turbine.last_state.used;
+    const bool written = turbine.store->write(turbine.last_state, installed().oldest());
+    later(turbine.disk.draw_latency(), [this, &turbine, used, written] {
+      turbine.is_saving = false;
+      if (!written || !turbine.store->sync()) {
+        turbine.is_save_due = true;
         return;
       }
-      has_saved_ = true;
-      turbine_->on_saved(used);
+      turbine.has_saved = true;
+      has_saved_ = std::ranges::all_of(in_service_, &Turbine::has_saved);
+      turbine.node->on_saved(used);
     });
   });
 }
@@ -331,11 +388,12 @@ Wake MonitorProcess::advance(LocalTime now) {
 void MonitorProcess::run_only(const std::set<NodeId>& replicas) {
   const HostId host = instance().host;
   for (const NodeId replica : std::exchange(replicas_, replicas)) {
-    if (!replicas.contains(replica)) replica_of_({replica, host}).set_wanted(false);
+    if (!replicas.contains(replica)) controller_of_({replica, host}).set_wanted(false);
   }
   for (const NodeId replica : replicas) {
     // The plan may have changed since this wake began.
-    if (schedule().config.in_service(replica.unit)) replica_of_({replica, host}).set_wanted(true);
+    if (schedule().units[replica.unit].group.units().empty()) continue;
+    controller_of_({replica, host}).set_wanted(true);
   }
 }
 

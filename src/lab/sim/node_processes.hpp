@@ -2,11 +2,13 @@
 // models what the real program around that node does: its disk, its threads and its callers.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 
+#include "core/group/controller.hpp"
+#include "core/group/station.hpp"
 #include "core/link/delivery.hpp"
-#include "core/unit/replica.hpp"
 #include "core/unit/spare_monitor.hpp"
 #include "gateway/link/gateway.hpp"
 #include "gateway/link/key_table.hpp"
@@ -14,93 +16,117 @@
 #include "lab/sim/gateway_program.hpp"
 #include "lab/sim/library.hpp"
 #include "lab/sim/process.hpp"
+#include "os/group_store.hpp"
 #include "plant/simulated_turbine.hpp"
 
 namespace tidal::lab::sim {
 
-// Stands in for tidal-controller: the production replica and store, on a simulated disk.
-class ReplicaProcess final : public SimulatedProcess {
+// Stands in for tidal-controller: the production controller and store, on a simulated disk.
+class ControllerProcess final : public SimulatedProcess {
  public:
-  ReplicaProcess(Environment& env, Instance id);
+  // `group` is its group in any plan.
+  ControllerProcess(Environment& env, Instance id, const Group& group);
 
   // Ends the process and deletes its file, as its host would.
   void remove();
 
   SimulatedDisk& disk() { return disk_; }
-  void flip_state_bit(std::size_t bit, bool anywhere);
+  void flip_state_bit(TurbineId unit, std::size_t bit, bool anywhere);
 
-  // If the replica believes it is the leader, the last epoch in which it knows of a decision.
-  [[nodiscard]] std::optional<Epoch> leader_epoch() const;
+  // If the unit's replica believes it is the leader, the last epoch in which it knows of a decision.
+  [[nodiscard]] std::optional<Epoch> leader_epoch(TurbineId unit) const;
 
  private:
-  using Store = os::StoreOf<DiskState>;
+  struct Flip {
+    TurbineId unit = 0;
+    std::size_t bit = 0;
+  };
+
+  struct Unit {
+    std::unique_ptr<SimulatedLibrary> library;
+    Epoch decided_epoch;
+    bool may_be_corrupt = false;  // until the controller has checked it
+  };
 
   void boot(DiskFate disk) override;
   void halt() override;
-  void relink() override {
-    replica_->relink(with_port_linked(node_config_of(instance(), schedule(), site_key)));
-  }
+  void relink() override { controller_->relink(linked_unit_configs()); }
   bool finds_memory_corrupt() override;
-  void receive(const UnpackedFrame& frame, LocalTime arrived) override {
-    deliver(*replica_, frame, arrived);
-  }
+  void receive(const UnpackedFrame& frame, LocalTime arrived) override;
   Wake advance(LocalTime now) override;
-  std::optional<Datagram> transmit(LocalTime now) override { return replica_->transmit(now); }
+  std::optional<Datagram> transmit(LocalTime now) override { return controller_->transmit(now); }
   void record_log_entries() override;
-  void prefetch_node(LoopStep next) const override;
-  [[nodiscard]] const ArrayClock* clock() const override { return &replica_->clock(); }
-  [[nodiscard]] const Traffic* traffic() const override { return &replica_->traffic(); }
+  void for_each_unit(const UnitVisitor& visit) const override { controller_->for_each_unit(visit); }
+  [[nodiscard]] const ArrayClock* clock() const override { return &controller_->clock(); }
+  [[nodiscard]] const Traffic* traffic() const override { return &controller_->traffic(); }
 
   void on_frames_sealed() override;
-  void save(const DiskState& state);
+  void save(std::span<const UnitSave> saves);
 
-  std::unique_ptr<SimulatedLibrary> library_;
-  std::unique_ptr<Replica> replica_;
-  const DiskState* to_save_ = nullptr;  // once this wake's frames are sealed
-  std::optional<bool> synced_;          // how the last save ended, until the replica has been told
-  Epoch decided_epoch_;
-  std::vector<std::size_t> flips_;  // bits to flip anywhere, at the next wake
+  std::vector<Unit> units_;  // from the group's first
+  std::unique_ptr<Controller> controller_;
+  std::span<const UnitSave> to_save_;  // once this wake's frames are sealed
+  std::optional<bool> synced_;  // how the last save ended, until the controller has been told
+  std::vector<Flip> flips_;     // to make anywhere, at the next wake
   SimulatedDisk disk_;
-  std::optional<Store> store_;
+  std::optional<os::GroupStore> store_;
 };
 
-// Stands in for one turbine of tidal-plant. Like the real one it saves lazily, so the state that it
-// finds after a kill may be a second old.
-class TurbineProcess final : public SimulatedProcess {
+// Stands in for one group of tidal-plant. Like the real one it saves lazily, so the state that a
+// turbine finds after a kill may be a second old.
+class StationProcess final : public SimulatedProcess {
  public:
-  TurbineProcess(Environment& env, Instance id);
+  StationProcess(Environment& env, Instance id, const Group& group);
 
-  void set_sensor(SensorFault fault);
+  void set_sensor(TurbineId turbine, SensorFault fault);
   void warn_of_power_failure() override;
-  SimulatedDisk& disk() { return disk_; }
+  SimulatedDisk& disk_of(TurbineId turbine) { return turbines_[turbine - id().unit].disk; }
 
  private:
   using Store = os::StoreOf<TurbineDiskState>;
 
+  class LossyTurbine final : public SimulatedTurbine {
+   public:
+    using SimulatedTurbine::SimulatedTurbine;
+    void receive(Row& row, const Arrival& arrival, NodeLinks& node) override {
+      if (!loses_rows) SimulatedTurbine::receive(row, arrival, node);
+    }
+
+    bool loses_rows = false;
+  };
+
+  struct Turbine {
+    explicit Turbine(Environment& env) : disk(env, Store::file_bytes()) {}
+
+    std::unique_ptr<LossyTurbine> node;  // null if it was retired before the process began
+    SimulatedDisk disk;
+    std::optional<Store> store;
+    TurbineDiskState last_state;    // as of the last wake
+    std::optional<Proof> retained;  // likewise. It outlives the process, but not its power
+    bool is_save_due = false;
+    bool is_saving = false;
+    bool has_saved = false;
+    SensorFault sensor_fault = SensorFault::none;
+  };
+
   void boot(DiskFate disk) override;
   void halt() override;
-  void relink() override {
-    turbine_->relink(with_port_linked(node_config_of(id(), schedule(), site_key)));
-  }
+  void relink() override;
   void receive(const UnpackedFrame& frame, LocalTime arrived) override;
   Wake advance(LocalTime now) override;
-  std::optional<Datagram> transmit(LocalTime now) override { return turbine_->transmit(now); }
-  void record_log_entries() override { record_log_entries_of(*turbine_); }
-  void prefetch_node(LoopStep next) const override;
-  [[nodiscard]] const ArrayClock* clock() const override { return &turbine_->clock(); }
-  [[nodiscard]] const Traffic* traffic() const override { return &turbine_->traffic(); }
+  std::optional<Datagram> transmit(LocalTime now) override { return station_->transmit(now); }
+  void record_log_entries() override;
+  void for_each_unit(const UnitVisitor& visit) const override { station_->for_each_unit(visit); }
+  [[nodiscard]] const ArrayClock* clock() const override { return &station_->clock(); }
+  [[nodiscard]] const Traffic* traffic() const override { return &station_->traffic(); }
 
-  void save();
+  void serve_only(std::span<const NodeConfig> configs);
+  void save(Turbine& turbine);
 
-  std::unique_ptr<SimulatedTurbine> turbine_;
-  SimulatedDisk disk_;
-  std::optional<Store> store_;
-  TurbineDiskState last_state_;    // as of the last wake
-  std::optional<Proof> retained_;  // likewise. It outlives the process, but not its power
-  bool is_save_due_ = false;
-  bool is_saving_ = false;
-  bool has_saved_ = false;  // it serves nothing before its first save
-  SensorFault sensor_fault_ = SensorFault::none;
+  std::deque<Turbine> turbines_;  // from the group's first
+  std::vector<Turbine*> in_service_;
+  std::unique_ptr<Station> station_;
+  bool has_saved_ = false;  // it serves nothing before each turbine's first save
 };
 
 // Stands in for tidal-gateway. Its production link is called directly, beside a model of its
@@ -171,14 +197,14 @@ class GatewayProcess final : public SimulatedProcess {
   std::map<gateway::Ticket, Reconfigured> engineers_;
 };
 
-// Stands in for the supervisor of a spare host: the production SpareMonitor, and the replicas that
-// it asks for.
+// Stands in for the supervisor of a spare host: the production SpareMonitor, and the controllers
+// that it asks for.
 class MonitorProcess final : public SimulatedProcess {
  public:
-  using ReplicaOf = std::function<ReplicaProcess&(Instance)>;
+  using ControllerOf = std::function<ControllerProcess&(Instance)>;
 
-  MonitorProcess(Environment& env, Instance id, ReplicaOf replica_of)
-      : SimulatedProcess(env, id), replica_of_(std::move(replica_of)) {}
+  MonitorProcess(Environment& env, Instance id, ControllerOf controller_of)
+      : SimulatedProcess(env, id), controller_of_(std::move(controller_of)) {}
 
  private:
   void boot(DiskFate disk) override;
@@ -196,9 +222,9 @@ class MonitorProcess final : public SimulatedProcess {
   [[nodiscard]] MonitorNodeConfig node_config() const;
   void run_only(const std::set<NodeId>& replicas);
 
-  ReplicaOf replica_of_;
+  ControllerOf controller_of_;
   std::optional<SpareMonitor> monitor_;
-  std::set<NodeId> replicas_;  // the replicas that have a file on this host
+  std::set<NodeId> replicas_;  // the controllers that have a file on this host
 };
 
 }  // namespace tidal::lab::sim

@@ -37,7 +37,7 @@ void SimulatedPort::put(NodeId from, const Datagram& frame, TrueTime sealed) {
 
 void SimulatedPort::flush() {
   while (const auto envelope = links_.next_envelope(os::machine_time(env_.now()))) {
-    env_.network.send(*envelope);
+    env_.network.send(*envelope, machine_);
   }
   const std::optional<Duration> wait = links_.next_envelope_in(os::machine_time(env_.now()));
   if (!wait || rest_due_ == env_.now() + *wait) return;

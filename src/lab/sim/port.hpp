@@ -1,5 +1,5 @@
-// Stands in for os::Port: the production LinkLayer of one address, which the replicas of a lane or
-// the turbines of a station share. So frames are packed, copied and filtered as on a real machine,
+// Stands in for os::Port: the production LinkLayer of one address, which the controllers of a lane or
+// the groups of a station share. So frames are packed, copied and filtered as on a real machine,
 // and the network loses whole datagrams.
 #pragma once
 
@@ -7,6 +7,7 @@
 
 #include "core/link/link_layer.hpp"
 #include "lab/sim/event_queue.hpp"
+#include "lab/sim/rated_link.hpp"
 
 namespace tidal::lab::sim {
 
@@ -21,8 +22,8 @@ class FrameReceiver {
 // As an EventHandler it takes the token of each Packet that arrives.
 class SimulatedPort final : public EventHandler {
  public:
-  SimulatedPort(Environment& env, HostId host, std::size_t most_nodes, NetworkIndex networks)
-      : env_(env), host_(host), links_(most_nodes, networks) {}
+  SimulatedPort(Environment& env, HostId host, MachineLinks& machine, std::size_t most_nodes, NetworkIndex networks)
+      : env_(env), host_(host), machine_(machine), links_(most_nodes, networks) {}
 
   // Adds a node, or gives it new links.
   void attach(NodeId node, std::span<const Peer> peers, FrameReceiver& receiver);
@@ -35,6 +36,7 @@ class SimulatedPort final : public EventHandler {
     if (receivers_.size() == 1) flush();
   }
 
+  [[nodiscard]] MachineLinks& machine() const { return machine_; }
   LinkCounts take_counts(NodeId node) { return links_.take_counts(node); }
 
   void handle(std::uint64_t token) override;
@@ -46,6 +48,7 @@ class SimulatedPort final : public EventHandler {
 
   Environment& env_;
   HostId host_;
+  MachineLinks& machine_;
   LinkLayer links_;
   std::vector<NodeAndReceiver> receivers_;
   TrueTime flush_due_;

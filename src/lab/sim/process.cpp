@@ -15,12 +15,6 @@ constexpr std::size_t gateway_socket_datagrams = 8192;
 
 constexpr std::uint32_t most_idle_turns = 100;
 
-bool is_command(Bytes datagram) {
-  const auto frame = peek(datagram);
-  const Vote* vote = frame ? std::get_if<Vote>(&frame->message) : nullptr;
-  return vote != nullptr && vote->ballot;
-}
-
 }  // namespace
 
 SimulatedProcess::SimulatedProcess(Environment& env, Instance id)
@@ -32,6 +26,25 @@ SimulatedProcess::SimulatedProcess(Environment& env, Instance id)
 void SimulatedProcess::link_port(std::span<const Peer> peers) {
   if (port_ == nullptr) port_ = &env_.network.port_of(id_, schedule());
   port_->attach(id(), peers, *this);
+}
+
+std::vector<NodeConfig> SimulatedProcess::linked_unit_configs() {
+  std::vector<NodeConfig> configs = unit_configs_of(id_, schedule(), site_key);
+  link_port(configs.front().peers);
+  return configs;
+}
+
+void SimulatedProcess::set_row_loss(TurbineId unit, double percent) {
+  row_loss_percent_[unit] = percent;
+  if (percent == 0) row_loss_percent_.erase(unit);
+}
+
+std::uint64_t SimulatedProcess::draw_lost_rows() {
+  std::uint64_t lost = 0;
+  for (const auto& [unit, percent] : row_loss_percent_) {
+    if (env_.random.chance(percent / 100)) lost |= std::uint64_t{1} << (unit - id().unit);
+  }
+  return lost;
 }
 
 void SimulatedProcess::set_wanted(bool wanted) {
@@ -57,7 +70,7 @@ void SimulatedProcess::kill() {
 }
 
 void SimulatedProcess::start_incarnation() {
-  env_.trace.fault(env_.now(), id_, "starts");
+  env_.trace(id_, "starts");
   const bool rebooted = env_.random.chance(0.5);  // which resets its clock
   if (rebooted) oscillator_ = {clock_error_, env_.now()};
   incarnation_ = Incarnation{env_.random.next() | 1U};
@@ -68,7 +81,7 @@ void SimulatedProcess::start_incarnation() {
 }
 
 void SimulatedProcess::end_incarnation() {
-  env_.trace.fault(env_.now(), id_, killed_ ? "is killed" : "is ended by its host");
+  env_.trace(id_, killed_ ? "is killed" : "is ended by its host");
   record_traffic();
   halt();
   if (port_ != nullptr) std::exchange(port_, nullptr)->detach(id());
@@ -83,7 +96,7 @@ void SimulatedProcess::end_incarnation() {
 }
 
 void SimulatedProcess::pause() {
-  env_.trace.fault(env_.now(), id_, "is paused");
+  env_.trace(id_, "is paused");
   paused_ = true;
   pause_at_command_ = false;
   ++step_token_;
@@ -93,7 +106,7 @@ void SimulatedProcess::pause() {
 void SimulatedProcess::resume() {
   pause_at_command_ = false;
   if (!std::exchange(paused_, false) || !is_alive()) return;
-  env_.trace.fault(env_.now(), id_, "resumes");
+  env_.trace(id_, "resumes");
   schedule_step(step_, std::max(step_at_, env_.now() + draw_lateness()));
 }
 
@@ -105,14 +118,20 @@ void SimulatedProcess::set_drift(double ppm) {
 void SimulatedProcess::record_clock() {
   if (!is_alive() || clock() == nullptr) return;
   const Stamp stamp = clock()->stamp(local_now());
-  record(ClockProbe{stamp.time, stamp.state});
+  for_each_unit([&](NodeId part, Duration lead) {
+    record(part, ClockProbe{stamp.time + lead, stamp.state});
+  });
+}
+
+void SimulatedProcess::record_for_each_unit(const Record& what) {
+  for_each_unit([&](NodeId part, Duration /*lead*/) { record(part, what); });
 }
 
 void SimulatedProcess::record_traffic() {
   if (!is_alive() || traffic() == nullptr) return;
   link_counts_ += port_->take_counts(id());
   effort_.bytes_sent = link_counts_.bytes_sent;
-  record(TrafficTotals{incarnation_, link_counts_.added_to(*traffic()), effort_});
+  record(id(), TrafficTotals{incarnation_, link_counts_.added_to(*traffic()), effort_});
 }
 
 void SimulatedProcess::arrive(const UnpackedFrame& frame) {
@@ -201,7 +220,7 @@ void SimulatedProcess::drain_socket() {
     return start(DiskFate::keep);
   }
   if (std::exchange(has_new_plan_, false)) {
-    env_.trace.fault(env_.now(), id_, "takes a new plan");
+    env_.trace(id_, "takes a new plan");
     relink();
   }
   if (!socket_.empty()) idle_turns_ = 0;
@@ -252,8 +271,8 @@ void SimulatedProcess::seal_next() {
   sealed_frame_ = *datagram;
   sealed_frame_.bytes = sealed_->bytes();
   sealed_at_ = env_.now();
-  if (pause_at_command_ && is_command(datagram->bytes)) {
-    record(FaultInForce{});
+  if (pause_at_command_ && datagram->has_command) {
+    record_for_each_unit(FaultInForce{});
     pause();
   }
   const Duration work =

@@ -49,6 +49,8 @@ class SimulatedProcess : public FrameReceiver, private EventHandler, private Cor
   void set_drift(double ppm);
   void set_hog(bool hogged) { hogged_ = hogged; }
 
+  void set_row_loss(TurbineId unit, double percent);
+
   void arrive(const UnpackedFrame& frame) final;
 
   void record_clock();
@@ -63,6 +65,8 @@ class SimulatedProcess : public FrameReceiver, private EventHandler, private Cor
  protected:
   enum class LoopStep : std::uint8_t { wake, advance, seal, send };
 
+  using UnitVisitor = std::function<void(NodeId part, Duration lead)>;
+
   // The interface to the node that the process runs.
   virtual void boot(DiskFate disk) = 0;
   virtual void halt() = 0;
@@ -73,6 +77,7 @@ class SimulatedProcess : public FrameReceiver, private EventHandler, private Cor
   virtual std::optional<Datagram> transmit(LocalTime now) = 0;
   virtual void on_frames_sealed() {}
   virtual void record_log_entries() = 0;
+  virtual void for_each_unit(const UnitVisitor& /*visit*/) const {}
   virtual void prefetch_node(LoopStep /*next*/) const {}  // only while it is alive
   [[nodiscard]] virtual const ArrayClock* clock() const = 0;
   [[nodiscard]] virtual const Traffic* traffic() const = 0;  // null if it goes unrecorded
@@ -83,21 +88,20 @@ class SimulatedProcess : public FrameReceiver, private EventHandler, private Cor
     return config;
   }
 
+  // The same for the configs of a group's units.
+  std::vector<NodeConfig> linked_unit_configs();
+
+  // For a `lose_rows` fault. Bit n is set if the group's nth unit is to lose its rows of a frame.
+  std::uint64_t draw_lost_rows();
+
   // Sends or drops the frames that have waited for a save.
   void release_held_frames(bool is_synced);
 
   // Wakes the process for input that does not come through the socket.
   void interrupt();
 
-  void record_log_entries_of(Node auto& node) {
-    for (const auto& entry : node.log_entries()) {
-      std::visit(
-          [this](const auto& record) {
-            env_.record({advanced_, id(), record, id_.host});
-          },
-          entry);
-    }
-    node.clear_log_entries();
+  void record_log_entry(NodeId part, const auto& entry) {
+    std::visit([&](const auto& record) { env_.record({advanced_, part, record, id_.host}); }, entry);
   }
 
   // Runs `task` after `delay`, unless this incarnation has ended by then.
@@ -111,7 +115,8 @@ class SimulatedProcess : public FrameReceiver, private EventHandler, private Cor
   [[nodiscard]] const Schedule& schedule() const { return *schedule_; }
   [[nodiscard]] Formats installed() const { return installed_; }
   [[nodiscard]] NodeId id() const { return id_.node; }
-  void record(const Record& record) { env_.record({env_.now(), id(), record, id_.host}); }
+  void record(NodeId part, const Record& what) { env_.record({env_.now(), part, what, id_.host}); }
+  void record_for_each_unit(const Record& what);
 
  private:
   struct QueuedDatagram {
@@ -179,6 +184,7 @@ class SimulatedProcess : public FrameReceiver, private EventHandler, private Cor
   TrueTime sealed_at_;
   Packet* sealed_ = nullptr;  // until it is sent
   std::vector<HeldFrame> held_frames_;
+  std::map<TurbineId, double> row_loss_percent_;
   const Schedule* schedule_ = nullptr;
   os::Crystal clock_error_;
   os::Oscillator oscillator_;

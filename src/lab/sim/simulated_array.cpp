@@ -4,7 +4,6 @@ namespace tidal::lab::sim {
 namespace {
 
 constexpr Duration start_spread = 100ms;
-constexpr Duration traffic_period = 1s;
 
 }  // namespace
 
@@ -26,10 +25,10 @@ SimulatedArray::SimulatedArray(Environment& env)
   }
   share_cores();
   every(clock_probe_period, &SimulatedProcess::record_clock);
-  every(traffic_period, &SimulatedProcess::record_traffic);
+  every(clock_probe_period, &SimulatedProcess::record_traffic);
 }
 
-// Consecutive lanes of the first plan share a core. A replica that starts elsewhere has its own.
+// Consecutive lanes of the first plan share a core. A controller that starts elsewhere has its own.
 void SimulatedArray::share_cores() {
   const std::size_t count = env_.scenario.cores.count;
   if (count == 0) return;
@@ -42,7 +41,7 @@ void SimulatedArray::share_cores() {
   for (const auto& [address, instances] : by_lane) {
     SharedCore& core = cores_[lanes_.size() * count / by_lane.size()];
     SimulatedLane& lane = lanes_.emplace_back(env_.queue, first.config.timing, core);
-    for (const Instance instance : instances) replica(instance).join(lane);
+    for (const Instance instance : instances) controller(instance).join(lane);
   }
 }
 
@@ -72,7 +71,7 @@ void SimulatedArray::start(const Instances& instances, DiskFate disk) {
   }
 }
 
-// A replica or a turbine changes its own disk as it boots. A gateway has no disk of two seconds ago
+// A controller or a station changes its own disks as it boots. A gateway has no disk of two seconds ago
 // and no flipped bits, so it finds an empty one unless a copy was chosen.
 void SimulatedArray::destroy_disk(Instance instance, DiskFate fate) {
   if (instance.node.is_monitor()) return;
@@ -82,35 +81,50 @@ void SimulatedArray::destroy_disk(Instance instance, DiskFate fate) {
     GatewayFolder& folder = gateways_[instance.node.unit].program().folder();
     copy ? folder.put_back(*copy) : folder.empty();
   } else if (copy) {
-    disk_of(instance).choose_copy(*copy);
+    for (SimulatedDisk* disk : disks_of(instance)) disk->choose_copy(*copy);
   }
-  oracle_->on_disk_destroyed(instance.node, copy);
+  for (const NodeId part : parts_of(instance)) oracle_->on_disk_destroyed(part, copy);
 }
 
 void SimulatedArray::copy_disk(Instance instance, int copy) {
   const NodeId node = instance.node;
   if (node.is_monitor()) return;
-  oracle_->witness.on_disk_copied(node, copy);
+  for (const NodeId part : parts_of(instance)) oracle_->witness.on_disk_copied(part, copy);
   if (node.is_gateway()) return gateways_[node.unit].program().folder().take_copy(copy);
-  disk_of(instance).take_copy(copy);
+  for (SimulatedDisk* disk : disks_of(instance)) disk->take_copy(copy);
 }
 
 void SimulatedArray::set_disk(Instance instance, const DiskTrouble& trouble) {
-  if (!instance.node.is_gateway()) return disk_of(instance).set_trouble(trouble);
-  gateways_[instance.node.unit].program().set_disk_delay(trouble.delay);
+  if (instance.node.is_gateway()) {
+    return gateways_[instance.node.unit].program().set_disk_delay(trouble.delay);
+  }
+  for (SimulatedDisk* disk : disks_of(instance)) disk->set_trouble(trouble);
 }
 
-SimulatedDisk& SimulatedArray::disk_of(Instance instance) {
-  return instance.node.is_turbine() ? turbines_[instance.node.unit].disk()
-                                    : replica(instance).disk();
+Nodes SimulatedArray::parts_of(Instance instance) const {
+  Nodes parts;
+  for (const Instance part : GroupTable{last_plan()}.parts_of({instance})) {
+    parts.push_back(part.node);
+  }
+  return parts;
+}
+
+// A controller has one file, and a station has one for each turbine.
+std::vector<SimulatedDisk*> SimulatedArray::disks_of(Instance instance) {
+  if (instance.node.is_replica()) return {&controller(instance).disk()};
+  std::vector<SimulatedDisk*> disks;
+  for (const NodeId part : parts_of(instance)) {
+    disks.push_back(&station_of(part.unit).disk_of(part.unit));
+  }
+  return disks;
 }
 
 std::optional<ReplicaIndex> SimulatedArray::leader_of(TurbineId turbine) {
   std::optional<ReplicaIndex> leader;
   std::optional<Epoch> latest;
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    const auto leader_epoch =
-        replica({{turbine, index}, hosts_of_unit(turbine)[index]}).leader_epoch();
+    const Instance replica{{turbine, index}, hosts_of_unit(turbine)[index]};
+    const auto leader_epoch = controller(last_plan().node_of(replica)).leader_epoch(turbine);
     if (leader_epoch <= latest) continue;
     latest = leader_epoch;
     leader = index;
@@ -119,23 +133,26 @@ std::optional<ReplicaIndex> SimulatedArray::leader_of(TurbineId turbine) {
 }
 
 SimulatedProcess& SimulatedArray::add_process(Instance instance) {
-  if (instance.node.is_turbine()) return turbines_.emplace_back(env_, instance);
   if (instance.node.is_gateway()) return gateways_.emplace_back(env_, instance);
-  if (instance.node.is_replica()) {
-    return replicas_.try_emplace(instance, env_, instance).first->second;
+  if (instance.node.is_monitor()) {
+    return monitors_.emplace_back(
+        env_, instance, [this](Instance place) -> auto& { return controller(place); });
   }
-  return monitors_.emplace_back(
-      env_, instance, [this](Instance place) -> auto& { return replica(place); });
+  const Group& group = last_plan().units[instance.node.unit].group;
+  if (instance.node.is_turbine()) {
+    return stations_.try_emplace(group.first, env_, instance, group).first->second;
+  }
+  return controllers_.try_emplace(instance, env_, instance, group).first->second;
 }
 
-// A spare's monitor decides which of its replicas run. Any other machine runs all that are planned.
+// A spare's monitor decides which of its controllers run. Any other machine runs all that are planned.
 void SimulatedArray::install(const Instances& machine, const Schedule& schedule) {
   const Instances planned = all_instances(schedule);
   for (const Instance instance : machine) {
     const bool is_replica = instance.node.is_replica();
     process(instance).set_plan(schedule);
     if (!contains(planned, instance)) {
-      is_replica ? replica(instance).remove() : process(instance).set_wanted(false);
+      is_replica ? controller(instance).remove() : process(instance).set_wanted(false);
     } else if (!is_replica || !schedule.is_spare(instance.host)) {
       process(instance).set_wanted(true);
     }

@@ -43,8 +43,11 @@ class SimulatedArray final : public Executor {
   }
   void resume(const Instances& instances) override { each(instances, &SimulatedProcess::resume); }
   void set_build(Instance instance, Formats build) override { process(instance).install(build); }
-  void flip_state_bit(Instance instance, std::size_t bit, bool anywhere) override {
-    replica(instance).flip_state_bit(bit, anywhere);
+  void flip_state_bit(Instance node, TurbineId unit, std::size_t bit, bool anywhere) override {
+    controller(node).flip_state_bit(unit, bit, anywhere);
+  }
+  void set_row_loss(Instance node, TurbineId unit, double percent) override {
+    process(node).set_row_loss(unit, percent);
   }
 
   void set_links(const LinkTable& links) override { env_.network.set_links(links); }
@@ -56,7 +59,7 @@ class SimulatedArray final : public Executor {
   void copy_disk(Instance instance, int copy) override;
   void choose_copy(Instance instance, int copy) override { chosen_copies_[instance] = copy; }
   void set_sensor(TurbineId turbine, SensorFault fault) override {
-    turbines_[turbine].set_sensor(fault);
+    station_of(turbine).set_sensor(turbine, fault);
   }
   void set_hog(Instance instance, std::optional<verb::CpuHog> hog) override {
     process(instance).set_hog(hog.has_value());
@@ -69,10 +72,15 @@ class SimulatedArray final : public Executor {
   void begin_stage() override { stages_.ask_for_stage(); }
 
  private:
-  ReplicaProcess& replica(Instance instance) { return replicas_.at(instance); }
+  ControllerProcess& controller(Instance instance) { return controllers_.at(instance); }
+  StationProcess& station_of(TurbineId turbine) {
+    return stations_.at(last_plan().units[turbine].group.first);
+  }
+  [[nodiscard]] const Schedule& last_plan() const { return stages_.plans().back(); }
+  [[nodiscard]] Nodes parts_of(Instance instance) const;
   SimulatedProcess& process(Instance instance) { return *processes_.at(instance); }
   SimulatedProcess& add_process(Instance instance);
-  SimulatedDisk& disk_of(Instance instance);
+  std::vector<SimulatedDisk*> disks_of(Instance instance);
   void destroy_disk(Instance instance, DiskFate fate);
   void share_cores();
   void install(const Instances& machine, const Schedule& schedule);
@@ -86,9 +94,9 @@ class SimulatedArray final : public Executor {
   std::deque<SharedCore> cores_;
   std::deque<SimulatedLane> lanes_;
   std::map<Instance, SimulatedProcess*> processes_;
-  std::map<Instance, ReplicaProcess> replicas_;
+  std::map<Instance, ControllerProcess> controllers_;
   std::deque<MonitorProcess> monitors_;
-  std::deque<TurbineProcess> turbines_;
+  std::map<TurbineId, StationProcess> stations_;  // by their first units
   std::deque<GatewayProcess> gateways_;
   std::map<Instance, int> chosen_copies_;
   std::unique_ptr<Oracle> oracle_;

@@ -57,6 +57,11 @@ std::vector<RunLibrary> libraries_of(const Scenario& scenario) {
   return libraries;
 }
 
+std::optional<Tracer> tracer_for(const Scenario& scenario, const Trace& trace) {
+  if (trace.out == nullptr) return std::nullopt;
+  return Tracer{trace, plan(last_config(scenario)).units[trace.unit].group};
+}
+
 class Simulation {
  public:
   Simulation(const Scenario& scenario, RunLibraries libraries, const Trace& trace,
@@ -67,7 +72,7 @@ class Simulation {
         env_{scenario,
              schedule_,
              [this](const Entry& entry) { record(entry); },
-             trace,
+             tracer_for(scenario, trace),
              Random{scenario.seed}.stream(0x51),
              overload},
         array_(env_) {
@@ -155,7 +160,7 @@ class Simulation {
 
   void record(const Entry& entry) {
     run_.evidence.add(entry);
-    env_.trace.record(env_.now(), entry);
+    if (env_.tracer) env_.tracer->record(env_.now(), entry);
     if (observer_) observer_(entry);
     if (Oracle* oracle = array_.oracle()) oracle->observe(entry);
 

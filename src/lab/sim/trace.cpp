@@ -9,19 +9,6 @@
 namespace tidal::lab::sim {
 namespace {
 
-bool covers(const Trace& trace, TrueTime time) {
-  return trace.out != nullptr && time >= trace.from && time <= trace.until;
-}
-
-bool concerns(const Trace& trace, NodeId node) {
-  return node.unit == trace.unit && !node.is_gateway() && !node.is_monitor();
-}
-
-void print(const Trace& trace, TrueTime time, Instance instance, std::string_view line) {
-  *trace.out << fmt::format("{:10.6f} {:<7} {}\n", in_s(time.time_since_epoch()),
-                            describe(instance), line);
-}
-
 // The text is derived from the declarations, like the codec's bytes, so it cannot go out of date. A
 // struct is printed as its name and its fields, except for the few that have a short form here.
 std::string tail_of(auto id) { return fmt::format("{:04x}", static_cast<std::uint16_t>(id)); }
@@ -84,11 +71,8 @@ std::string text(const T& value) {
   }
 }
 
-std::string line_for(const DecodedFrame& frame, const Envelope& envelope,
-                     const CopyDelays& arrivals) {
-  const Stamp& stamp = frame.header.stamp;
-  std::string line = fmt::format("> {:<4} {}  [{}]", describe({frame.header.to, envelope.to.host}),
-                                 text(frame.message), text(stamp.time) + " " + text(stamp.state));
+std::string fate_of(const Header& header, const Envelope& envelope, const CopyDelays& arrivals) {
+  std::string line = fmt::format("[{} {}]", text(header.stamp.time), text(header.stamp.state));
   if (envelope.destination.network == 1) line += " on network 1";
   if (arrivals.empty()) line += " LOST";
   for (const Duration delay : arrivals) {
@@ -99,40 +83,47 @@ std::string line_for(const DecodedFrame& frame, const Envelope& envelope,
 
 }  // namespace
 
-std::optional<DecodedFrame> peek(Bytes datagram) {
-  DecodedFrame frame;
-  Decoder decoder{datagram};
-  decoder.get(frame.header);
-  decoder.set_format(frame.header.format);
-  return decoder.get(frame.message) ? std::optional{frame} : std::nullopt;
-}
-
-void Trace::envelope(TrueTime sent, const Envelope& envelope, const CopyDelays& arrivals) const {
-  const bool is_loss_wanted = on_loss && arrivals.empty();
-  if (!is_loss_wanted && !covers(*this, sent)) return;
+// A frame without a row of the traced unit still carries its node's time.
+void Tracer::envelope(TrueTime sent, const Envelope& envelope, const CopyDelays& arrivals) {
   EnvelopeReader reader{envelope.bytes};
   while (const std::optional<PackedFrame> packed = reader.next()) {
-    const std::optional<DecodedFrame> frame = peek(packed->bytes);
-    if (!frame) continue;
-    if (is_loss_wanted) on_loss(*frame);
+    const std::optional<PlainFrame> frame = eavesdropper_.read(packed->bytes);
+    if (!frame || sent < trace_.from || sent > trace_.until) continue;
     const Header& header = frame->header;
-    if (covers(*this, sent) && (concerns(*this, header.from) || concerns(*this, header.to))) {
-      print(*this, sent, {header.from, header.host}, line_for(*frame, envelope, arrivals));
+    if (!is_own(header.from) && !is_own(header.to)) continue;
+    std::vector<std::string> rows;
+    for (const PlainRow& row : frame->rows) {
+      if (row.unit == trace_.unit) rows.push_back(text(row.message));
+    }
+    if (rows.empty()) rows.emplace_back(header.is_challenge ? "challenge" : "time");
+    for (const std::string& row : rows) {
+      print(sent, part_of({header.from, header.host}),
+            fmt::format("> {:<4} {}  {}", describe(part_of({header.to, envelope.to.host})), row,
+                        fate_of(header, envelope, arrivals)));
     }
   }
 }
 
-void Trace::record(TrueTime now, const Entry& entry) const {
-  if (covers(*this, now) && concerns(*this, entry.node)) {
-    print(*this, now, {entry.node, entry.host}, "record " + text(entry.record));
+void Tracer::record(TrueTime now, const Entry& entry) const {
+  if (entry.node.is_in_unit() && entry.node.unit == trace_.unit) {
+    print(now, {entry.node, entry.host}, "record " + text(entry.record));
   }
 }
 
-void Trace::fault(TrueTime now, Instance instance, std::string_view what) const {
-  const NodeId node = instance.node;
-  if (covers(*this, now) && (concerns(*this, node) || node.is_gateway() || node.is_monitor())) {
-    print(*this, now, instance, fmt::format("***    {}", what));
+void Tracer::fault(TrueTime now, Instance node, std::string_view what) const {
+  if (is_own(node.node) || !node.node.is_in_unit()) {
+    print(now, part_of(node), fmt::format("***    {}", what));
   }
+}
+
+Instance Tracer::part_of(Instance node) const {
+  return is_own(node.node) ? Instance{{trace_.unit, node.node.index}, node.host} : node;
+}
+
+void Tracer::print(TrueTime time, Instance instance, std::string_view line) const {
+  if (time < trace_.from || time > trace_.until) return;
+  *trace_.out << fmt::format("{:10.6f} {:<7} {}\n", in_s(time.time_since_epoch()),
+                             describe(instance), line);
 }
 
 std::string describe(Instance instance) {

@@ -87,7 +87,7 @@ bool TrueHistory::is_deciding(TurbineId turbine) const {
 
 bool TrueHistory::can_hear(const GatewayProcess& gateway, TurbineId turbine) const {
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    const Instance replica = env_.schedule.planned({turbine, index});
+    const Instance replica = env_.schedule.node_of(env_.schedule.planned({turbine, index}));
     if (!env_.network.is_sound(gateway.instance(), replica)) return false;
   }
   return gateway.is_running() && is_deciding(turbine);
