@@ -177,6 +177,7 @@ void Controller::receive(Bytes bytes, LocalTime arrived, SilentNetworks silent) 
   const Arrival arrival{arrived, clock_.estimate(arrived)};
   Voters voters;
   while (Row* row = links_.next_row()) {
+    if ((units_losing_rows_ >> (row->unit - self_.unit) & 1U) != 0) continue;
     Member* member = member_of(row->unit);
     Replica* replica = member != nullptr ? awaken(*member) : nullptr;
     if (replica == nullptr) continue;

@@ -79,6 +79,8 @@ class Controller {
   // during a wake. With `anywhere`, it is in anything that the replica's checksum covers or the
   // node's does.
   void flip_state_bit(TurbineId unit, std::size_t bit, bool anywhere);
+  // Also for fault injection. If bit n is set, the group's nth unit is not given its rows.
+  void lose_rows(std::uint64_t units) { units_losing_rows_ = units; }
 
   // What every wake uses, besides this object.
   void add_to(WorkingSet& pages) const;
@@ -137,6 +139,7 @@ class Controller {
   std::optional<bool> save_outcome_;
   bool losing_records_ = false;
   LaneLoad lane_load_;
+  std::uint64_t units_losing_rows_ = 0;
   std::vector<NodeId> found_corrupt_;  // since the log was last taken
   BranchCounts earlier_branches_{};    // of replicas that are gone
 };

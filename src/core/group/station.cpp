@@ -43,6 +43,7 @@ void Station::receive(Bytes bytes, LocalTime arrived, Duration waited) {
   if (frame == nullptr || !frame->from.is_replica()) return;
   const Arrival arrival{arrived, clock_.estimate(arrived)};
   while (Row* row = links_.next_row()) {
+    if ((units_losing_rows_ >> (row->unit - frame->from.unit) & 1U) != 0) continue;
     if (StationUnit* turbine = turbine_of(row->unit)) turbine->receive(*row, arrival, links_);
   }
   const auto holds_seat = [&](HostId host) {

@@ -54,6 +54,8 @@ class Station {
   // A turbine that is no longer listed has been retired, and is never woken again.
   void relink(std::span<const NodeConfig> units);
   void set_losing_records(bool losing);
+  // For fault injection. If bit n is set, the group's nth unit is not given its rows.
+  void lose_rows(std::uint64_t units) { units_losing_rows_ = units; }
 
  private:
   Station(const Station&) = default;
@@ -66,6 +68,7 @@ class Station {
   SeatClocks seat_clocks_;
   ArrayClock clock_;
   LocalTime wake_;
+  std::uint64_t units_losing_rows_ = 0;
 };
 
 static_assert(Node<Station>);

@@ -10,6 +10,7 @@
 #include "lab/scenario/active_faults.hpp"
 #include "lab/scenario/executor.hpp"
 #include "lab/scenario/scenario.hpp"
+#include "lab/scenario/selection.hpp"
 
 namespace tidal::lab {
 

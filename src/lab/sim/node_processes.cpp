@@ -42,7 +42,6 @@ bool ControllerProcess::finds_memory_corrupt() {
     controller_->flip_state_bit(unit, bit, true);
     units_[unit - id().unit].may_be_corrupt = true;
     if (controller_->checksum() == at_sleep) continue;
-    controller_->flip_state_bit(unit, bit, true);  // so that the simulator can read its last counts
     for (const NodeId part : parts) {
       if (part.unit != unit) {
         record(part, Fault{.kind = FaultKind::corrupt_state, .until = env().now()});
@@ -184,7 +183,7 @@ void StationProcess::boot(DiskFate disk) {
                              .disk_state = turbine.store->found(),
                              .retained = turbine.retained,
                              .first_cycle = scenario.array.first_cycle};
-    turbine.node = std::make_unique<LossyTurbine>(config, start, sea_of(scenario));
+    turbine.node = std::make_unique<SimulatedTurbine>(config, start, sea_of(scenario));
     turbine.node->set_sensor_fault(turbine.sensor_fault);
     nodes.push_back(turbine.node.get());
   }
@@ -216,11 +215,7 @@ void StationProcess::relink() {
 
 void StationProcess::receive(const UnpackedFrame& frame, LocalTime arrived) {
   if (!has_saved_) return;
-  std::uint64_t lost = draw_lost_rows();
-  for (Turbine& turbine : turbines_) {
-    if (turbine.node) turbine.node->loses_rows = (lost & 1U) != 0;
-    lost >>= 1U;
-  }
+  station_->lose_rows(draw_lost_rows());
   deliver(*station_, frame, arrived);
 }
 

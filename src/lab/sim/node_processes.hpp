@@ -85,20 +85,10 @@ class StationProcess final : public SimulatedProcess {
  private:
   using Store = os::StoreOf<TurbineDiskState>;
 
-  class LossyTurbine final : public SimulatedTurbine {
-   public:
-    using SimulatedTurbine::SimulatedTurbine;
-    void receive(Row& row, const Arrival& arrival, NodeLinks& node) override {
-      if (!loses_rows) SimulatedTurbine::receive(row, arrival, node);
-    }
-
-    bool loses_rows = false;
-  };
-
   struct Turbine {
     explicit Turbine(Environment& env) : disk(env, Store::file_bytes()) {}
 
-    std::unique_ptr<LossyTurbine> node;  // null if it was retired before the process began
+    std::unique_ptr<SimulatedTurbine> node;  // null if it was retired before the process began
     SimulatedDisk disk;
     std::optional<Store> store;
     TurbineDiskState last_state;    // as of the last wake
