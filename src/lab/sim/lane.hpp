@@ -1,6 +1,6 @@
-// Stands in for os::Lane where controllers share cores: the production LaneSchedule decides which of
-// them wake, and so which are shed when the core is too busy. The lane itself takes no time, and no
-// fault hits it.
+// Stands in for os::Lane where controllers share cores: the production LaneSchedule decides which
+// of them wake, and so which are shed when the core is too busy. The lane itself takes no time, and
+// no fault hits it.
 #pragma once
 
 #include <vector>

@@ -30,11 +30,12 @@ MachineLinks& SimulatedNetwork::machine_of(Instance instance, const Schedule& sc
 
 SimulatedPort& SimulatedNetwork::port_of(Instance instance, const Schedule& schedule) {
   const NetworkAddresses addresses = schedule.on_each_network(schedule.address_of(instance));
-  SimulatedPort& port = ports_
-                            .try_emplace(addresses[0], env_, instance.host, machine_of(instance, schedule),
-                                         most_nodes_beside(instance.node, schedule),
-                                         static_cast<NetworkIndex>(addresses.size()))
-                            .first->second;
+  SimulatedPort& port =
+      ports_
+          .try_emplace(addresses[0], env_, instance.host, machine_of(instance, schedule),
+                       most_nodes_beside(instance.node, schedule),
+                       static_cast<NetworkIndex>(addresses.size()))
+          .first->second;
   for (const Address address : addresses) listeners_[key_of(address)] = &port;
   if (has_garbage(env_.scenario)) attacker_of(instance).port = &port;
   return port;

@@ -17,7 +17,9 @@ std::uint8_t disk_turn_of(NodeId replica) {
 }  // namespace
 
 ControllerProcess::ControllerProcess(Environment& env, Instance id, const Group& group)
-    : SimulatedProcess(env, id), units_(group.size), disk_(env, os::GroupStore::file_bytes(group)) {}
+    : SimulatedProcess(env, id),
+      units_(group.size),
+      disk_(env, os::GroupStore::file_bytes(group)) {}
 
 void ControllerProcess::remove() {
   set_wanted(false);
@@ -55,7 +57,8 @@ bool ControllerProcess::finds_memory_corrupt() {
 
 std::optional<Epoch> ControllerProcess::leader_epoch(TurbineId unit) const {
   const Unit& own = units_[unit - id().unit];
-  const Replica* replica = controller_ && !own.may_be_corrupt ? controller_->replica(unit) : nullptr;
+  const Replica* replica =
+      controller_ && !own.may_be_corrupt ? controller_->replica(unit) : nullptr;
   if (replica == nullptr || !replica->is_leading()) return std::nullopt;
   return own.decided_epoch;
 }
@@ -66,8 +69,8 @@ void ControllerProcess::boot(DiskFate disk) {
   store_.emplace(disk_, configs.front().group, 0, installed());
   std::vector<UnitStart> starts;
   for (const NodeConfig& config : configs) {
-    UnitStart& start = starts.emplace_back(
-        UnitStart{.config = config, .disk = store_->found(config.self.unit), .first_law = env().library});
+    UnitStart& start = starts.emplace_back(UnitStart{
+        .config = config, .disk = store_->found(config.self.unit), .first_law = env().library});
     if (!env().scenario.law) continue;
     auto& library = units_[config.self.unit - id().unit].library;
     library = std::make_unique<SimulatedLibrary>(env(), id().index);

@@ -33,7 +33,8 @@ class ControllerProcess final : public SimulatedProcess {
   SimulatedDisk& disk() { return disk_; }
   void flip_state_bit(TurbineId unit, std::size_t bit, bool anywhere);
 
-  // If the unit's replica believes it is the leader, the last epoch in which it knows of a decision.
+  // If the unit's replica believes it is the leader, the last epoch in which it knows of a
+  // decision.
   [[nodiscard]] std::optional<Epoch> leader_epoch(TurbineId unit) const;
 
  private:

@@ -1,5 +1,5 @@
-// Stands in for os::Port: the production LinkLayer of one address, which the controllers of a lane or
-// the groups of a station share. So frames are packed, copied and filtered as on a real machine,
+// Stands in for os::Port: the production LinkLayer of one address, which the controllers of a lane
+// or the groups of a station share. So frames are packed, copied and filtered as on a real machine,
 // and the network loses whole datagrams.
 #pragma once
 
@@ -22,7 +22,8 @@ class FrameReceiver {
 // As an EventHandler it takes the token of each Packet that arrives.
 class SimulatedPort final : public EventHandler {
  public:
-  SimulatedPort(Environment& env, HostId host, MachineLinks& machine, std::size_t most_nodes, NetworkIndex networks)
+  SimulatedPort(Environment& env, HostId host, MachineLinks& machine, std::size_t most_nodes,
+                NetworkIndex networks)
       : env_(env), host_(host), machine_(machine), links_(most_nodes, networks) {}
 
   // Adds a node, or gives it new links.

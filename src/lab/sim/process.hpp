@@ -101,7 +101,11 @@ class SimulatedProcess : public FrameReceiver, private EventHandler, private Cor
   void interrupt();
 
   void record_log_entry(NodeId part, const auto& entry) {
-    std::visit([&](const auto& record) { env_.record({advanced_, part, record, id_.host}); }, entry);
+    std::visit(
+        [&](const auto& record) {
+          env_.record({advanced_, part, record, id_.host});
+        },
+        entry);
   }
 
   // Runs `task` after `delay`, unless this incarnation has ended by then.

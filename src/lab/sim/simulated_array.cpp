@@ -71,8 +71,8 @@ void SimulatedArray::start(const Instances& instances, DiskFate disk) {
   }
 }
 
-// A controller or a station changes its own disks as it boots. A gateway has no disk of two seconds ago
-// and no flipped bits, so it finds an empty one unless a copy was chosen.
+// A controller or a station changes its own disks as it boots. A gateway has no disk of two seconds
+// ago and no flipped bits, so it finds an empty one unless a copy was chosen.
 void SimulatedArray::destroy_disk(Instance instance, DiskFate fate) {
   if (instance.node.is_monitor()) return;
   std::optional<int> copy;
@@ -145,7 +145,8 @@ SimulatedProcess& SimulatedArray::add_process(Instance instance) {
   return controllers_.try_emplace(instance, env_, instance, group).first->second;
 }
 
-// A spare's monitor decides which of its controllers run. Any other machine runs all that are planned.
+// A spare's monitor decides which of its controllers run. Any other machine runs all that are
+// planned.
 void SimulatedArray::install(const Instances& machine, const Schedule& schedule) {
   const Instances planned = all_instances(schedule);
   for (const Instance instance : machine) {
