@@ -4,6 +4,7 @@
 #include <set>
 
 #include "core/link/link_layer.hpp"
+#include "core/link/node_links.hpp"
 #include "core/schedule/plan.hpp"
 #include "lab/scenario/network_faults.hpp"
 #include "lab/scenario/scenario.hpp"
@@ -88,13 +89,14 @@ TEST(Garbage, ReachesEachOfAPortsDefencesAndPassesNone) {
   for (const NodeId node : {victim_id, peer_id}) {
     port.relink(node, peers_of(node, schedule, SiteKey{}));
   }
-  Endpoint peer{peer_id, Incarnation{2}, schedule.timing_fingerprint,
-                peers_of(peer_id, schedule, SiteKey{})};
+  NodeLinks peer{{peer_id, Incarnation{2}, schedule.timing_fingerprint, Timing{}.cycle},
+                 peers_of(peer_id, schedule, SiteKey{})};
   GarbageGenerator generator{schedule, victim_id, Random{1}};
   int passed = 0;
   const auto count = [&](const UnpackedFrame&) { ++passed; };
   for (int sent = 0; sent < 5; ++sent) {
-    port.put(peer_id, peer.seal(victim_id, TimeOnly{}, {}), {});
+    peer.touch(schedule.planned(victim_id));
+    port.put(peer_id, peer.transmit({}).value(), {});
     while (const auto envelope = port.next_envelope({})) {
       generator.capture(envelope->bytes);
       port.unpack(envelope->bytes, 0, {}, count);

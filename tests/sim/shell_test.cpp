@@ -50,8 +50,7 @@ class Shell : public testing::Test {
 
   Scenario scenario = scenario_with("");
   Schedule schedule = plan(array_config(scenario));
-  Trace trace;
-  Environment env{scenario, schedule, [](const Entry& /*unheeded*/) {}, trace, Random{1}};
+  Environment env{scenario, schedule, [](const Entry& /*unheeded*/) {}, {}, Random{1}};
 };
 
 TEST_F(Shell, ANodeThatKeepsAskingToWakeInThePastIsReported) {
