@@ -1,0 +1,84 @@
+#include "core/schedule/link_budget.hpp"
+
+namespace tidal {
+namespace {
+
+// Measured sizes, with some slack; see journal/link-budgets.md.
+constexpr std::size_t frame_overhead_bytes = 120;  // a header, tags and an acknowledgement
+constexpr std::size_t sample_row_bytes = 24;
+constexpr std::size_t vote_row_bytes = 20;
+constexpr std::size_t heartbeat_row_bytes = 4;
+constexpr std::size_t resent_entry_bytes = 30;
+constexpr std::size_t order_bytes_per_cycle = 12;  // of one unit, during a farm-wide order
+constexpr std::size_t report_bytes_per_cycle = 16;
+constexpr std::size_t bytes_per_signal = 4;
+// That brings 50 checkpoints of 8 kB, five times ROSCO's, within a second and a half.
+constexpr std::size_t checkpoint_frames = 2;
+
+// A group of one sends whole rows.
+constexpr std::size_t whole_sample_bytes = 380;
+constexpr std::size_t whole_vote_bytes = 320;
+constexpr std::size_t whole_heartbeat_bytes = 260;
+constexpr std::size_t whole_report_bytes = 800;
+constexpr std::size_t bytes_per_whole_signal = 6;
+
+std::size_t frames_for(std::size_t row_bytes) {
+  constexpr std::size_t room = limits::datagram_bytes - frame_overhead_bytes;
+  return (row_bytes + room - 1) / room;
+}
+
+LinkBudget rows_of(std::size_t bytes) {
+  const std::size_t frames = frames_for(bytes);
+  return {static_cast<std::uint32_t>(bytes + frames * frame_overhead_bytes),
+          static_cast<std::uint16_t>(frames)};
+}
+
+LinkBudget full_frames(std::size_t frames) {
+  return {static_cast<std::uint32_t>(frames * limits::datagram_bytes),
+          static_cast<std::uint16_t>(frames)};
+}
+
+LinkBudget operator+(LinkBudget one, LinkBudget other) {
+  return {one.bytes + other.bytes, static_cast<std::uint16_t>(one.datagrams + other.datagrams)};
+}
+
+std::size_t inputs_sent(const ArrayConfig& config) {
+  return config.signals.empty() ? 0 : config.signals.all_inputs();
+}
+
+}  // namespace
+
+LinkBudget link_budget(const ArrayConfig& config, TurbineId units, NodeId from, NodeId to) {
+  if (units <= 1) return {};
+  const std::size_t inputs = inputs_sent(config) * bytes_per_signal;
+  const std::size_t outputs = config.signals.outputs.size() * bytes_per_signal;
+  if (from.is_turbine()) {
+    const LinkBudget samples = rows_of(units * (sample_row_bytes + inputs));
+    return samples + samples + full_frames(frames_for(units * (resent_entry_bytes + inputs)));
+  }
+  if (to.is_turbine()) {
+    const LinkBudget votes = rows_of(units * (vote_row_bytes + outputs));
+    return votes + votes + rows_of(units * order_bytes_per_cycle);
+  }
+  if (from.is_replica() && to.is_replica())
+    return rows_of(units * heartbeat_row_bytes) + full_frames(checkpoint_frames);
+  if (to.is_gateway()) return rows_of(units * (report_bytes_per_cycle + (inputs + outputs) / 4));
+  return rows_of(units * order_bytes_per_cycle);
+}
+
+LinkLoad load_to_allow(const ArrayConfig& config, TurbineId units, NodeId from, NodeId to) {
+  if (const LinkBudget budget = link_budget(config, units, from, to); budget != LinkBudget{})
+    return {static_cast<double>(budget.bytes), static_cast<double>(budget.datagrams)};
+  const auto frames = [](std::size_t bytes, double per_cycle) {
+    return LinkLoad{static_cast<double>(bytes) * per_cycle, per_cycle};
+  };
+  if (units == 0) return frames(frame_overhead_bytes, 1.0 / limits::distant_period_cycles);
+  const std::size_t inputs = inputs_sent(config) * bytes_per_whole_signal;
+  const std::size_t outputs = config.signals.outputs.size() * bytes_per_signal;
+  if (from.is_turbine()) return frames(whole_sample_bytes + inputs, 2);
+  if (to.is_turbine()) return frames(whole_vote_bytes + outputs, 2);
+  if (from.is_replica() && to.is_replica()) return frames(whole_heartbeat_bytes, 1);
+  return frames(whole_report_bytes + inputs + outputs, 1.0 / limits::report_period_cycles);
+}
+
+}  // namespace tidal
