@@ -36,7 +36,6 @@ What is left:
 
 - A library that only takes away torque, or parks below 30°, cannot be told from one that curtails.
 - A record that comes after five seconds with no move of pitch or torque is lost if the turbine stops meanwhile.
-- A restart during a shutdown undoes it, as told below.
 
 ## Records during a stop
 
@@ -47,14 +46,27 @@ A regulator's torque falls too when it is shown a slow rotor. In closed loop at 
 
 ## A restart during a shutdown
 
-This is open ([SHORE-11](bugs/shore-11.md)). These were reasoned, and none was built.
+A new run of the unit's log erased the library unchecked ([SHORE-11](bugs/shore-11.md)). These were reasoned, and the last was built.
 
-| Option | Why it is not enough |
+| Option | Why not |
 |---|---|
 | Latch whenever a running library's state is lost | No healthy turbine under a library would come back by itself after a restart of its plant. |
 | Recognise the shutdown sooner, from a slow rotor under a rising pitch | It would find a library that parks at 70°, but the first seconds of any shutdown still look like regulation. |
 | Check the old state before a new run erases it | That takes 500 calls or more for each turbine, within the search for a base. After a cold start there is no old state. |
-| Save the library's state in an orderly stop, and carry it into each base | With the check above, this is the likeliest way to end the whole kind. It needs new stores and frames, and still a rule for a crash of all three replicas. |
+| Save the library's state in an orderly stop | It needs a new store of 64 KiB for each replica, and a host that loses its power gets no warning. |
+| Keep the state into the new run, check it there, and latch only if nobody has it | Chosen. |
+
+The base names the state by its digest. Usually all three replicas have it. One that does not fetches a checkpoint, as after its own restart, so nothing new travels. That state may be
+one replica's alone and unconfirmed, so it never regulates again: it is only checked, at one call in a cycle, and then erased.
+
+A cold start has to know whether there was such a state. On the unit's disks that would take a write at each start of the turbine, and a wait for it. So each command says so, and the
+turbine keeps that bit with its proof, whose loss latches a stop anyway. A parked turbine therefore still comes back from a power cut by itself.
+
+The price is that a generating one does not. `scenarios/own-library.toml` expected no latched stop after its power cut, which is this very bug. It now has an operator restart the turbines, and
+its test demands exactly one stop for each, for `state_lost`. The open case, which killed the plant in two ways under ROSCO, passes. It gave way to
+`Libraries.ThatHaveBegunToShutDownStayDownThroughAnyNewRun`, which has those two and six more ways to begin a run, under a library that parks at 70°.
+
+An engineer's switch of law still erases a library unchecked. It is a person's order to be rid of that library.
 
 ## Long runs
 

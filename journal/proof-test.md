@@ -29,7 +29,7 @@ A hash of the map's text would send someone to the sensors for a new comment or 
 The turbine's number is in the hash too, since two turbines may have the same map. A test that is begun cancels the record, or a failed one would be forgotten at the next start.
 
 It lives only on the plant's disk. At first a copy beside the map counted too, so that a dead disk needed no diver. But the cancellation died with that disk, and a turbine that had failed ran again ([PROOF-1](bugs/proof-1.md)).
-An old disk still does that ([PROOF-2](bugs/proof-2.md)).
+So did an old disk, as told below.
 
 | Test that went with the copy | Test that holds its behaviour |
 |---|---|
@@ -37,3 +37,18 @@ An old disk still does that ([PROOF-2](bugs/proof-2.md)).
 | the step `a_copied_record_holds_for_its_map_and_no_other` | `a_record_holds_for_its_map_and_only_on_the_plants_disk`, which has the same remapping, and also demands that a copy counts for nothing |
 
 It has been tried only against mock PLCs. It cannot see a later change inside the device.
+
+## An old disk
+
+An old disk brought back a pass that a later test had cancelled ([PROOF-2](bugs/proof-2.md)). These were reasoned, and the last was built.
+
+| Option | Why not |
+|---|---|
+| Cancel the record at every `unproven` stop | It sends a person to each turbine's sensors after every power cut without warning. |
+| Tie the record to its file's inode | It catches a restored backup, but not an image of the disk. |
+| A random id for each test, saved by the unit | A unit whose own disks have gone back would void a true pass. |
+| A count of the tests | If the plant and the unit both lose their disks it begins again, and a still older disk then outranks it. |
+| The date in seconds, or the last number plus one if that is higher | Chosen. |
+
+The number is saved by the same count and note as the turbine's run, so no replica has a new rule. It costs a sample one byte until a turbine's first test. Eight bytes in every entry of the log
+would have left room for two entries, and not three, beside a sample. A pass still comes back if the plant's disk and all three of the unit's go back together.

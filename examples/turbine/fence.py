@@ -110,6 +110,7 @@ class Fence:
         if command.locks.changed >= self.locks.changed or not self.locks.holders:
             self.locks = command.locks
         self.is_told_to_stop = command.stop
+        self.run.law_may_hold_stop = command.law_may_hold_stop
         if self.run.finds_unproven(command.last_run, command.is_run_saved):
             self.stop.latch_unproven(command)
         if ends_outage:

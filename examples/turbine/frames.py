@@ -26,6 +26,7 @@ LONGEST_NOTE_BYTES = 640
 MOST_LOCKS = 6
 NONE_SUSPECT = 0
 NO_MEASUREMENTS = b"\0\0"
+NO_TEST = b"\0"  # its rotor is a model, which needs no proof test
 LOCKS_HEAD = struct.Struct("<?QB")
 Locks = namedtuple("Locks", "changed holders")
 NEVER_LOCKED = Locks(0, ())
@@ -35,7 +36,7 @@ LogRun = namedtuple("LogRun", "number incarnation")
 Ballot = namedtuple(
     "Ballot",
     "cycle epoch pitch_mdeg torque_nm brake mode trip revision generation released_stop locks "
-    "stop last_run is_run_saved unit_format seated learner successor digest",
+    "stop last_run is_run_saved unit_format seated learner law_may_hold_stop successor digest",
 )
 Vote = namedtuple(
     "Vote", "run cycle outbid wanted asks_for_run has_lost_frames saved base ballot note"
@@ -142,7 +143,10 @@ class Reader:
         command = *start, *self.take("QQQ"), self.locks(), *self.take("?I?B")
         seated = Assignment(*self.take("Q"), self.take("3H"))
         learner = self.take("HBH")[1:] if self.is_present() else None  # its index and host
-        return Ballot(*command, seated, learner, *self.take("QQ"))
+        [law_may_hold_stop] = self.take("?")
+        if self.is_present():
+            self.take("Q")  # the last proof test
+        return Ballot(*command, seated, learner, law_may_hold_stop, *self.take("QQ"))
 
     def locks(self):
         if not self.is_present():
@@ -197,7 +201,7 @@ def pack_sample_start(cycle, measurements, fence, hears, disk_failing):
         0,  # last missed
     )
     end = struct.pack(
-        "<Q?BIBI??",
+        "<Q?BIBI???",
         0,  # energy, since it has no meter
         disk_failing,
         0,  # unit format
@@ -206,5 +210,6 @@ def pack_sample_start(cycle, measurements, fence, hears, disk_failing):
         0,  # faults
         False,  # has an energy at the start
         False,  # retained proof
+        fence.run.law_may_hold_stop,
     )
-    return start + pack_locks(fence.locks) + end
+    return start + pack_locks(fence.locks) + end + NO_TEST

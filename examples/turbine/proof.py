@@ -11,10 +11,11 @@ REFUTED = 2**32 - 1  # as the unit's last run: a gateway has seen a stop that th
 class Run:
     """From one start of the turbine to the next."""
 
-    def __init__(self, proven: Sequence[int] | None) -> None:
+    def __init__(self, proven: Sequence[int] | None, law_may_hold_stop: bool = False) -> None:
         """`proven` are the runs that its proof names: none on an empty disk, None without proof."""
         self.own = secrets.randbelow(REFUTED - 1) + 1
         self.proven = proven
+        self.law_may_hold_stop = law_may_hold_stop  # as the last pair said; part of the proof
         self.shown = 0  # in samples
         self.is_admitted = False
 

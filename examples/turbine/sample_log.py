@@ -71,7 +71,8 @@ class SampleLog:
         self.packed_poll = frames.pack_poll(self.poll, following)
         if self.base is not None:
             self.place += 1
-            self.entries[self.place] = entry_start + self.packed_poll + frames.NO_MEASUREMENTS
+            entry_end = frames.NO_MEASUREMENTS + frames.NO_TEST
+            self.entries[self.place] = entry_start + self.packed_poll + entry_end
             self.entries.pop(self.place - self.kept_entries, None)
         self.lossy_cycles = max(self.lossy_cycles - 1, 0)
         for seat in self.seats:

@@ -48,7 +48,8 @@ class Turbine:
         self.port = Port(config, self.clock, saved.assignment)
         self.links = self.port.links
         stop = Stop(log, config, saved.latch)
-        self.fence = Fence(log, config, stop, Run(saved.proven_runs), tuple(saved.durable), saved.locks)
+        run = Run(saved.proven_runs, saved.law_may_hold_stop)
+        self.fence = Fence(log, config, stop, run, tuple(saved.durable), saved.locks)
         ride_through_cycles = config["ride_through_ns"] // self.cycle_ns
         saved_by = saved.proven_runs[-1] if saved.proven_runs else 0
         self.samples = SampleLog(ride_through_cycles, self.port.incarnation, saved_by)
@@ -76,7 +77,10 @@ class Turbine:
             self.listen_until(self.start_of(cycle + 1))
             self.close()
         last = self.state(max(self.last_opened, self.disk.asked.cycle))
-        self.disk.save_and_wait(last._replace(proven_runs=self.fence.run.proven))
+        run = self.fence.run
+        self.disk.save_and_wait(
+            last._replace(proven_runs=run.proven, law_may_hold_stop=run.law_may_hold_stop)
+        )
 
     def begin(self, cycle):
         self.links.has_pairs = cycle - self.fence.last_pair <= WATCHDOG_CYCLES

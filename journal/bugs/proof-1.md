@@ -9,7 +9,7 @@ One turbine's record also passed for any other with the same map.
 
 **Cause:** A test cancels only the record on the plant's disk, and without that the copy was believed. The record named no turbine.
 
-**Fix:** Only the plant's own disk has a record, and its hash includes the turbine's number. An old disk remains open as [PROOF-2](proof-2.md).
+**Fix:** Only the plant's own disk has a record, and its hash includes the turbine's number. An old disk was [PROOF-2](proof-2.md).
 
 **Test:** The step `a_record_holds_for_its_map_and_only_on_the_plants_disk` of `tests/system/real_turbine_test.py`, and `AProofRecord.HoldsOnlyForItsOwnTurbineDeviceAndRegisters`.
 

@@ -57,6 +57,10 @@ void OnDemandLaw::reset() {
   law_->reset();
 }
 
+void OnDemandLaw::interrupt() {
+  if (law_ != nullptr) law_->interrupt();
+}
+
 std::span<std::byte> OnDemandLaw::memory() {
   return law_ != nullptr ? law_->memory() : std::span<std::byte>{};
 }

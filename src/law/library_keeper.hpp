@@ -27,6 +27,7 @@ class OnDemandLaw final : public RunningLaw {
   [[nodiscard]] Bytes checkpoint(std::span<std::byte> room) const override;
   [[nodiscard]] bool restore(Bytes checkpoint) override;
   void reset() override;
+  void interrupt() override;
   std::span<std::byte> memory() override;
 
  private:

@@ -45,7 +45,7 @@ constexpr std::string_view name_of(MeasurementQuality quality) {
 
 constexpr std::string_view name_of(LawFault fault) {
   return name_among(fault, "none", "out_of_range", "crashed", "overran", "diverged", "missing",
-                    "out_of_memory", "shut_down");
+                    "out_of_memory", "shut_down", "state_lost");
 }
 
 constexpr std::string_view name_of(Role role) {

@@ -117,6 +117,7 @@ class DeviceRig {
   Setpoints setpoints;
   double flow_factor = 1;
   bool is_link_down = false;
+  bool do_disks_work = true;                            // the unit's
   std::array<std::function<double(double)>, 5> faults;  // from the last reading to the next
   std::function<double(double)> second_fault;
   bool has_switch_tripped = false;
@@ -149,7 +150,7 @@ class DeviceRig {
     advance_plc();
     control.observe(values_);
     written.reset();
-    if (!actuator_.may_turn_for_test(cycle_)) control.fail_test(ProofFailure::withheld);
+    control.permit_test(actuator_.test_permit(cycle_));
     const Demand demand = actuator_.demand(control.speed_rad_s());
     if (const auto outputs = control.advance(cycle, demand)) {
       written = Demand{(*outputs)[0] / 1e3, 1.0 * (*outputs)[1], (*outputs)[2] != 0};
@@ -163,12 +164,15 @@ class DeviceRig {
     if (std::exchange(is_switching_, false)) input.handover = commanded_;
     commanded_ = law_(memory_, input);
     actuator_.check_sensors(control.instruments().alarm(), cycle_, log_);
+    last_test_ = std::max(last_test_, control.instruments().last_test());
     const Command command{.cycle = cycle_,
                           .actuation = commanded_,
                           .generation = Cycle{1},
                           .released_stop = released_,
                           .locks = locks_,
-                          .stop = !setpoints.run};
+                          .stop = !setpoints.run,
+                          .is_run_saved = do_disks_work,
+                          .last_test = last_test_};
     for (ReplicaIndex voter = 0; voter < 2; ++voter) {
       actuator_.receive(Ballot{command, Epoch{1}}, {voter, cycle_}, log_);
     }
@@ -292,6 +296,7 @@ class DeviceRig {
   TurbineLogEntries log_;
   Cycle cycle_;
   Cycle released_;
+  TestNumber last_test_;
   LockSet locks_;
 };
 

@@ -104,6 +104,53 @@ TEST(TheProofTest, PassesEverySoundTurbineSlowlyAndItThenRuns) {
   }
 }
 
+TEST(TheProofTest, LeavesNoAlarmBehindHoweverSoonTheTurbineIsRestarted) {
+  for (const double inertia_factor : {0.5, 1.0, 3.0}) {
+    for (const double flow_m_s : {1.0, 2.0, 2.9}) {
+      for (const Duration wait : {100ms, 1'000ms, 2'000ms}) {
+        SCOPED_TRACE(fmt::format("{} in {} m/s, after {} s", inertia_factor, flow_m_s, in_s(wait)));
+        UntestedTurbine turbine{{.inertia_factor = inertia_factor}, flow_m_s};
+        DeviceRig& rig = turbine.rig;
+        ASSERT_EQ(turbine.follow_steps().step, passed);
+        rig.control.set_tested(true);
+        rig.has_switch_tripped = false;
+        rig.run_for(wait);
+        rig.restart();
+        rig.run_for(10s);
+        EXPECT_FALSE(rig.latch().is_set()) << rig.reason();
+      }
+    }
+  }
+}
+
+TEST(TheProofTest, ThatHasBegunVoidsEveryEarlierPassOnAnOldDisk) {
+  for (const TestNumber on_disk : {TestNumber{}, TestNumber{6}, TestNumber{7}}) {
+    UntestedTurbine turbine;
+    DeviceRig& rig = turbine.rig;
+    rig.control.set_tested(false, TestNumber{7});
+    turbine.follow_steps(turn);
+    rig.restart_plant();
+    rig.control.set_tested(true, on_disk);
+    for (int restarts = 0; restarts < 3; ++restarts) {
+      rig.run_for(5s);
+      rig.restart();
+    }
+    const bool is_void = on_disk < TestNumber{7};
+    EXPECT_EQ(rig.latch().cause, is_void ? StopCause::untested : StopCause::none);
+    EXPECT_EQ(rig.run_until([&] { return rig.rotor.power_w() > 0; }, 1min), !is_void);
+  }
+}
+
+TEST(TheProofTest, TurnsNoRotorUntilTheUnitHasSavedThatItHasBegun) {
+  UntestedTurbine turbine;
+  DeviceRig& rig = turbine.rig;
+  rig.do_disks_work = false;
+  rig.control.set_tested(false, TestNumber{1});
+  rig.control.begin_test();
+  EXPECT_FALSE(rig.run_until([&] { return rig.written.has_value(); }, 15s));
+  EXPECT_EQ(turbine.progress().failure, ProofFailure::unsaved);
+}
+
 using Copy = std::function<double(double source, double last)>;
 
 // The person finds only one plug, whichever step asks for it.

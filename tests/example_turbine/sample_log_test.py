@@ -93,7 +93,7 @@ class EntryTest(LogCase):
             for seat in range(3):
                 self.hear(seat, ballot=ballot(0, 30), note=str(seat).encode())
             self.pass_cycles(pair=pair, conduct=ALL)
-            end = frames.pack_bytes(note) + frames.NO_MEASUREMENTS
+            end = frames.pack_bytes(note) + frames.NO_MEASUREMENTS + frames.NO_TEST
             self.assertTrue(self.log.entries[self.log.place].endswith(end))
 
     def test_an_entry_names_the_replicas_that_were_heard_and_follow_the_log(self):

@@ -53,8 +53,11 @@ TEST_P(ALibrary, CommandsAsALoneCopyThroughKillsSwitchesAndAPowerCut) {
   for (const UnitEvidence& unit : run.evidence.units) {
     EXPECT_THAT(kinds_of_law(unit), ElementsAre(true, false, true));
     EXPECT_EQ(cold_starts_of(unit).size(), 2U);
+    EXPECT_THAT(unit.law_faults,
+                testing::Each(testing::Field(&LawFailed::fault, LawFault::state_lost)));
     EXPECT_GT(unit.samples.back().sensors.power_w, 0);
   }
+  EXPECT_EQ(run.report.figures.latched_stops, 3U);  // one each, for the power cut
   EXPECT_TRUE(run.report.recovered());
   EXPECT_THAT(run.report.not_judged, IsEmpty());
   EXPECT_EQ(count(run, EventKind::corrupt), 0);
@@ -133,6 +136,60 @@ TEST_F(Libraries, ThatFailStopOnlyTheirOwnTurbineAndTheReportSaysWhy) {
     EXPECT_THAT(summarize(run),
                 AllOf(HasSubstr("faults 2, the first at turbine 0"), HasSubstr(cause)));
   }
+}
+
+// Each of these begins a new run of the unit's log at 20 s. After the last two, no replica has the
+// library's state.
+struct NewRun {
+  std::string events;
+  bool loses_state = false;
+};
+const std::vector<NewRun> new_runs{
+    {R"({ at_s = 20, do = "kill", target = "plant", for_ms = 300 })"},
+    {R"({ at_s = 20, do = "kill", target = "plant", disk = "unsynced_lost", warning = true, for_ms = 8000 })"},
+    {R"({ at_s = 20, do = "kill", target = "plant", for_ms = 300, every_s = 1.5, times = 3 })"},
+    {R"({ at_s = 19, do = "kill", target = "host:0" },
+        { at_s = 20, do = "kill", target = "plant", for_ms = 300 })"},
+    {R"({ at_s = 19.98, do = "cut", target = ["host:0", "host:1"], from = "plant", for_ms = 100 },
+        { at_s = 20, do = "kill", target = "plant", for_ms = 300 })"},
+    {R"({ at_s = 20, do = "pause", target = ["host:0", "host:1"], for_ms = 3000 },
+        { at_s = 25, do = "restart_turbine", target = "turbine:0" })"},
+    {R"({ at_s = 20, do = "kill", target = ["host:all", "plant"], for_ms = 500 })", true},
+    {R"({ at_s = 20, do = "kill", target = ["host:all", "plant", "gateway:all"], disk = "unsynced_lost", warning = true, for_ms = 500 })",
+     true}};
+
+LawFault last_fault_of(const Run& run) {
+  const auto& faults = run.evidence.units.at(0).law_faults;
+  return faults.empty() ? LawFault::none : faults.back().fault;
+}
+
+TEST_F(Libraries, ThatHaveBegunToShutDownStayDownThroughAnyNewRun) {
+  for (const auto& [events, loses_state] : new_runs) {
+    SCOPED_TRACE(events);
+    const sim::Run run = play(
+        under(quirky("shuts_down_slowly 1400"), events, {.duration_s = 100, .setpoints_per_s = 0}));
+    EXPECT_GT(range_of(run, &Sensors::power_w, 19s, 20s).first, 100'000);
+    EXPECT_EQ(range_of(run, &Sensors::power_w, 35s, 100s).second, 0);
+    EXPECT_THAT(run.report.stopped_turbines, ElementsAre(0));
+    EXPECT_EQ(last_fault_of(run), loses_state ? LawFault::state_lost : LawFault::shut_down);
+  }
+}
+
+TEST_P(ALibrary, ThatIsSoundNeedsAPersonAfterANewRunOnlyIfItsStateIsLost) {
+  const std::string restart = R"(, { at_s = 26, do = "restart_turbine", target = "turbine:0" })";
+  for (const auto& [events, loses_state] : new_runs) {
+    SCOPED_TRACE(events);
+    const sim::Run run = play(under(library(), events + (loses_state ? restart : ""),
+                                    {.duration_s = 70, .setpoints_per_s = 0}));
+    EXPECT_GT(range_of(run, &Sensors::power_w, 68s, 70s).first, 100'000);
+    EXPECT_EQ(last_fault_of(run), loses_state ? LawFault::state_lost : LawFault::none);
+  }
+}
+
+TEST_P(ALibrary, OfAParkedTurbineLosesNothingInAPowerCut) {
+  Scenario scenario = under(library(), new_runs.back().events, {.duration_s = 25});
+  scenario.sea.profile = SeaProfile::slack;
+  EXPECT_THAT(play(scenario).report.stopped_turbines, IsEmpty());
 }
 
 TEST_F(Libraries, ThatKeepAddressesRejoinFromAnotherProcess) {

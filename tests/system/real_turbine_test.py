@@ -286,6 +286,27 @@ def a_record_holds_for_its_map_and_only_on_the_plants_disk(site: RealSite) -> No
     site.wait_for_service(1, restarting="untested")
 
 
+def an_old_disk_revives_no_pass_that_a_later_test_has_cancelled(site: RealSite) -> None:
+    data, old = site.home(PLANT) / "data", site.home(PLANT) / "old-data"
+
+    def restart_after(change: Callable[[], object]) -> None:
+        site.services[PLANT].terminate()
+        assert site.services.pop(PLANT).wait(WAIT_S) == 0
+        change()
+        site.launch(PLANT)
+
+    restart_after(lambda: shutil.copytree(data, old))
+    site.wait_for_service(1)
+    with begin_proof_test(site, 1) as command:
+        assert any(line.startswith("Turning") for line in command.stdout or ())
+        command.kill()
+    restart_after(lambda: (shutil.rmtree(data), old.rename(data)))
+    site.wait_for_service(0, restarting="unproven")
+    demand_that_a_restart_leaves_it_untested(site, 1)
+    pass_proof_test(site, 1, site.devices[1].do_for_proof_test)
+    site.wait_for_service(1, restarting="untested")
+
+
 def a_dead_device_stops_only_its_own_turbine(site: RealSite) -> None:
     site.wait_for_service(1, restarting="bad_sensor")  # its map is no longer patient
     with paused([site.devices[1].process.pid]):
@@ -344,6 +365,7 @@ STEPS = [
     a_crash_puts_no_waiting_map_in_force,
     a_power_failure_with_a_warning_needs_nobody,
     a_record_holds_for_its_map_and_only_on_the_plants_disk,
+    an_old_disk_revives_no_pass_that_a_later_test_has_cancelled,
     a_dead_device_stops_only_its_own_turbine,
     a_leak_shows_though_a_sensor_had_stopped_the_turbine,
     a_leak_is_named_and_its_stop_recorded,

@@ -352,11 +352,11 @@ TEST_F(ATurbineBehindAPlc, IsTurnedForATestOnlyWhileThatIsPermittedAndSupervised
   orders.is_tested = false;
   start_turbine();
   for (const ProofFailure failure : {ProofFailure::unsupervised, ProofFailure::withheld}) {
-    turbine->permit_test(true);
+    turbine->permit_test({.may_turn = true, .is_saved = true});
     orders.supervised_until = steady_clock::now() + 1h;
     ++orders.tests_asked_for;
     EXPECT_TRUE(eventually([&] { return heartbeat_after_a_wake({}) != "0"; }));
-    if (failure == ProofFailure::withheld) turbine->permit_test(false);
+    if (failure == ProofFailure::withheld) turbine->permit_test({.is_saved = true});
     if (failure == ProofFailure::unsupervised) orders.supervised_until = steady_clock::now();
     EXPECT_TRUE(eventually([&] {
       return heartbeat_after_a_wake({}) == "0" && reports.newest().test.failure == failure;

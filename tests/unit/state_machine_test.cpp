@@ -55,6 +55,22 @@ TEST_F(AStateMachine, ThatStartsFromAnyCheckpointVotesAsItsGiverDoes) {
   EXPECT_GT(log.state().setpoint_state.version.revision, Revision{1'000});
 }
 
+TEST_F(AStateMachine, SavesEachLaterProofTestAndForgetsNone) {
+  const auto show = [&](std::uint64_t number) {
+    LogEntry entry = log.next_entry({.is_run_saved = true});
+    entry.last_test = {number};
+    const DiskVersion before = DiskState{log.state().setpoint_state}.version();
+    const bool must_be_saved = DiskState{log.step(entry).setpoint_state}.version() > before;
+    const Command command = log.machine.ballot(0).command;
+    EXPECT_EQ(command.is_run_saved, !must_be_saved);
+    return std::pair{command.last_test.value, must_be_saved};
+  };
+  EXPECT_EQ(show(7), std::pair(7UL, true));
+  EXPECT_EQ(show(7), std::pair(7UL, false));
+  EXPECT_EQ(show(6), std::pair(7UL, false));
+  EXPECT_EQ(show(8), std::pair(8UL, true));
+}
+
 TEST_F(AStateMachine, TakesNoCheckpointInWhichAnyBitHasFlipped) {
   for (int place = 0; place < 20; ++place) log.step(any_entry());
   for (std::size_t bit = 0; bit < 8 * checkpoint().size(); ++bit) {

@@ -98,6 +98,7 @@ void Actuator::obey_pair(OpenCycle& cycle, const CastBallot& last, Epoch epoch,
   if (command.locks.changed >= locks.changed || !locks.is_locked()) locks = command.locks;
   feedback_.unit_format = std::max(feedback_.unit_format, command.unit_format);
   is_told_to_stop_ = command.stop;
+  test_permit_ = {.last_test = command.last_test, .is_saved = command.is_run_saved};
 
   if (run_.finds_unproven(command)) stop_.latch_unproven(command, log);
   if (ends_outage) stop_.outlast_restart(command, log);
@@ -183,10 +184,13 @@ Demand Actuator::demand(double speed_rad_s) {
           false};
 }
 
-bool Actuator::may_turn_for_test(Cycle cycle) const {
+TestPermit Actuator::test_permit(Cycle cycle) const {
   const bool hears_its_unit =
       majority_cycle_ != Cycle{} && cycle - majority_cycle_ <= 1s / timing_.cycle;
-  return hears_its_unit && run_.is_admitted() && !feedback_.locks.is_locked() && !is_told_to_stop_;
+  TestPermit permit = test_permit_;
+  permit.may_turn =
+      hears_its_unit && run_.is_admitted() && !feedback_.locks.is_locked() && !is_told_to_stop_;
+  return permit;
 }
 
 std::optional<Obeyed> Actuator::obeyed_in(Cycle cycle) const {
@@ -200,6 +204,7 @@ ActuatorFeedback Actuator::feedback() const {
   feedback.released_stops = stop_.ride_throughs();
   feedback.run = run_.shown();
   feedback.has_retained_proof = run_.is_retained();
+  feedback.law_may_hold_stop = run_.law_may_hold_stop();
   if (is_armed()) {
     feedback.empty_cycles = without_command_.on_time;
     feedback.cycles_without_majority = without_majority_.on_time;

@@ -49,6 +49,13 @@ struct VoteCount {
   Command command;  // the pair's
 };
 
+// What the unit's last pair means for a proof test.
+struct TestPermit {
+  bool may_turn = false;
+  TestNumber last_test{};  // that the unit has seen begin
+  bool is_saved = false;   // two disks have that number
+};
+
 class Actuator {
  public:
   // Starts parked, with what was saved before a restart.
@@ -92,7 +99,7 @@ class Actuator {
   [[nodiscard]] Demand demand(double speed_rad_s);
   // A proof test turns the rotor in spite of the latch, but never against a lock or an order to
   // stop. A turbine that has not heard its unit for a second may have missed either.
-  [[nodiscard]] bool may_turn_for_test(Cycle cycle) const;
+  [[nodiscard]] TestPermit test_permit(Cycle cycle) const;
 
   // The last accepted command, if it was accepted in `cycle`.
   [[nodiscard]] std::optional<Obeyed> obeyed_in(Cycle cycle) const;
@@ -155,6 +162,7 @@ class Actuator {
   MissCounter without_majority_;
   Cycle majority_cycle_;          // the last with a pair
   bool is_told_to_stop_ = false;  // by the last majority command, or a deputy's since
+  TestPermit test_permit_;
   bool is_parked_ = false;  // the brake was set on a slow rotor, and no command has released it
   CommandRecord obeyed_;    // the last accepted command
 };

@@ -30,15 +30,47 @@ void DeviceControl::on_long_pause(Duration length) {
   instruments_.advance(length, Demand{});  // what changed meanwhile is no jump
 }
 
+void DeviceControl::set_tested(bool has_passed, TestNumber number) {
+  has_passed_ = has_passed;
+  instruments_.set_last_test(number);
+  judge_record();
+}
+
+void DeviceControl::permit_test(const TestPermit& permit) {
+  permit_ = permit;
+  judge_record();
+}
+
+void DeviceControl::judge_record() {
+  instruments_.set_tested(has_passed_ && instruments_.last_test() >= permit_.last_test);
+}
+
+void DeviceControl::begin_test() {
+  test_.emplace(instruments_.signals());
+  test_unsaved_for_ = 0ns;
+}
+
+std::optional<Demand> DeviceControl::advance_test(Duration cycle) {
+  constexpr Duration longest_save = 10s;
+  if (!test_) return std::nullopt;
+  if (!permit_.may_turn) test_->fail(ProofFailure::withheld);
+  if (permit_.is_saved && permit_.last_test == instruments_.last_test()) test_unsaved_for_.reset();
+  if (!test_unsaved_for_) return test_->advance(instruments_.proof_readings(), cycle);
+  if ((*test_unsaved_for_ += cycle) > longest_save) test_->fail(ProofFailure::unsaved);
+  return std::nullopt;
+}
+
 std::optional<OutputCounts> DeviceControl::advance(Duration cycle, const Demand& demand) {
   paused_ = paused_ ? *paused_ + cycle : 0ns;
   energy_j_ += power_w_ * in_s(cycle);
-  if (const auto turning =
-          test_ ? test_->advance(instruments_.proof_readings(), cycle) : std::nullopt) {
+  if (const std::optional<Demand> turning = advance_test(cycle)) {
     // However the test ends, the device then stops the rotor by itself, as it does after a pause.
     handover_.on_long_pause();
     is_running_ = false;
-    return instruments_.advance(cycle, *turning);
+    const OutputCounts outputs = instruments_.advance(cycle, *turning);
+    // A tripped switch overrides these demands, so no sensor is to be compared with them.
+    if (test_->progress().step == ProofStep::await_own_stop) instruments_.advance(0ns, Demand{});
+    return outputs;
   }
   // Whatever the law, no brake is released on a bad reading.
   const bool must_wait = !is_running_ && !demand.brake && sensors_.suspect != 0;

@@ -40,6 +40,7 @@ struct Proof {
   // A run has been admitted since the proof last lay on a disk. So a crash before the admission
   // does not make a disk's proof pass for memory's.
   bool was_admitted = false;
+  bool law_may_hold_stop = false;  // see core/unit/state_machine.hpp
 
   friend bool operator==(const Proof&, const Proof&) = default;
 };
@@ -52,12 +53,14 @@ class RunAdmission {
   RunAdmission(RunId own, const std::optional<Proof>& found)
       : own_(own), stage_(RunStage::unchecked), is_retained_(found && found->was_admitted) {
     if (found) proven_ = found->runs;
+    law_may_hold_stop_ = found && found->law_may_hold_stop;
   }
 
   // Call this for each majority command that passes the fence. Returns true if the turbine may
   // have lost a stop. The caller must then latch one at once.
   [[nodiscard]] bool finds_unproven(const Command& command) {
     const bool is_unproven = stage_ == RunStage::unchecked && !check_against(command.turbine_run);
+    law_may_hold_stop_ = command.law_may_hold_stop;
     if (command.turbine_run == own_ && command.is_run_saved) stage_ = RunStage::admitted;
     return is_unproven || command.turbine_run == refuted_run;
   }
@@ -67,13 +70,15 @@ class RunAdmission {
   // Whether the run began on a proof that no old disk can have brought back.
   [[nodiscard]] bool is_retained() const { return is_retained_; }
 
+  [[nodiscard]] bool law_may_hold_stop() const { return law_may_hold_stop_; }
+
   // For the samples. An unchecked run is not shown, or the unit would forget the one to check by.
   [[nodiscard]] RunId shown() const { return stage_ == RunStage::unchecked ? RunId{} : own_; }
 
   // What the next run may rely on. Until the check, a run has only the proof that it found.
   [[nodiscard]] std::optional<Proof> proof_of(const Latch& latch) const {
     if (!proven_) return std::nullopt;
-    return Proof{latch, *proven_, is_retained_ || is_admitted()};
+    return Proof{latch, *proven_, is_retained_ || is_admitted(), law_may_hold_stop_};
   }
 
  private:
@@ -91,6 +96,7 @@ class RunAdmission {
   RunId own_{};
   RunStage stage_ = RunStage::admitted;
   bool is_retained_ = false;
+  bool law_may_hold_stop_ = false;
   std::optional<Runs> proven_;
 };
 

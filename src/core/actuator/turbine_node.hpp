@@ -383,7 +383,7 @@ void TurbineNode<Object>::advance_object(Cycle cycle, Cycle next_to_open) {
   const std::int64_t max_steps = std::max<std::int64_t>(longest_catch_up / length, 1);
   const std::int64_t passed = cycle - std::exchange(woke_in_, cycle);
   if constexpr (requires { &Object::permit_test; }) {
-    object_.permit_test(actuator_.may_turn_for_test(cycle));
+    object_.permit_test(actuator_.test_permit(cycle));
   }
   for (std::int64_t left = std::clamp<std::int64_t>(passed, 1, max_steps); left > 0; --left) {
     object_.advance(length, actuator_.demand(object_.speed_rad_s()));
@@ -410,6 +410,7 @@ Sample TurbineNode<Object>::open(Cycle cycle, LocalTime now) {
   sample.feedback.energy_j = object_.energy_j();
   sample.feedback.energy_at_start_j = {energy_at_start_j_};
   sample.feedback.faults.value = object_.instruments().faults();
+  sample.feedback.last_test = object_.instruments().last_test();
   sample.feedback.losing_records = losing_records_;
   sample.feedback.disk_failing = lease_.is_disk_failing();
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {

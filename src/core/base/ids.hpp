@@ -31,6 +31,7 @@ using Place = Ordinal<struct PlaceTag>;        // counts the entries of one run 
 using Revision = Ordinal<struct RevisionTag>;  // counts a turbine's setpoint changes
 using ExportOrder = Ordinal<struct ExportOrderTag>;  // ranks the orders of an export limit
 using Mark = Ordinal<struct MarkTag>;                // see core/unit/seal.hpp
+using TestNumber = Ordinal<struct TestNumberTag>;    // orders the proof tests of one turbine
 
 enum class Hash : std::uint64_t {};
 enum class Incarnation : std::uint64_t {};  // one run of one node, drawn at random

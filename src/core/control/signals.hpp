@@ -77,7 +77,8 @@ enum class LawFault : std::uint8_t {
   missing,        // the unit was saved under a law that this build lacks
   out_of_memory,  // a library's heap or state outgrew its limit
   shut_down,      // a library stopped its turbine of its own accord
-  last = shut_down,
+  state_lost,     // a library's state was lost, and may have held a shutdown
+  last = state_lost,
 };
 
 // The counts of the outputs that a site declares, in its order.

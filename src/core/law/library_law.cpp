@@ -223,7 +223,7 @@ LawStep LibraryLaw::step(const LawInput& given) {
     command.torque_nm = rounded(std::clamp(state.torque_nm, 0.0, input.ratings.peak_torque_nm()));
   }
   if (has_individual_pitch(input.signals)) pitch_each_blade(command, wanted, input.signals);
-  return {.actuation = command, .lost = lost_};
+  return {.actuation = command, .lost = lost_, .may_hold_stop = run.calls > 0};
 }
 
 DisconAnswer LibraryLaw::regulate(LibraryRun& run, const LawInput& input,
@@ -296,6 +296,14 @@ void LibraryLaw::reset() {
   library_had_pitch_ = false;
   memory_ = {};
   blank_library();
+}
+
+void LibraryLaw::interrupt() {
+  auto run = load<LibraryRun, run_at>(memory_);
+  run.is_ending = 1;
+  library_had_pitch_ = false;
+  memory_ = {};
+  store<run_at>(memory_, run);
 }
 
 void LibraryLaw::blank_library() {

@@ -34,6 +34,7 @@ class LibraryLaw final : public RunningLaw {
   [[nodiscard]] Bytes checkpoint(std::span<std::byte> room) const override;
   [[nodiscard]] bool restore(Bytes checkpoint) override;
   void reset() override;
+  void interrupt() override;
   std::span<std::byte> memory() override { return std::as_writable_bytes(std::span{memory_}); }
 
   // Whether the last step used the library's pitch, and not the shipped law's.

@@ -17,6 +17,8 @@ struct LawStep {
   // This replica's copy of the law is gone, through no fault of the law: its process was killed,
   // for example. The replica has no result to vote for, and must start another copy and join again.
   bool lost = false;
+  // Its state may hold a decision to stop that no command has shown yet, so it must not be erased.
+  bool may_hold_stop = false;
 };
 
 // No method allocates. The same inputs give the same results and digests on every host.
@@ -44,6 +46,10 @@ class RunningLaw {
 
   // Makes the state blank, as before the first step.
   virtual void reset() = 0;
+
+  // In place of `reset`, for a state that may hold a stop. The law forgets all else, and keeps the
+  // turbine stopped until it has found out. To call this twice is the same as to call it once.
+  virtual void interrupt() { reset(); }
 
   // As much of the state as lies in this process, for its checksum and for fault injection.
   virtual std::span<std::byte> memory() { return {}; }

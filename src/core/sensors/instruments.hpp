@@ -3,6 +3,7 @@
 // turbine has one, just as a real one does.
 #pragma once
 
+#include "core/base/ids.hpp"
 #include "core/control/signals.hpp"
 #include "core/sensors/sensor_monitor.hpp"
 
@@ -46,6 +47,9 @@ class Instruments {
 
   // An untested turbine has an alarm that stands, and comes before any other.
   void set_tested(bool is_tested) { is_tested_ = is_tested; }
+  // The last proof test that the turbine's disk knows was begun.
+  void set_last_test(TestNumber number) { last_test_ = number; }
+  [[nodiscard]] TestNumber last_test() const { return last_test_; }
   void excuse(std::optional<std::uint8_t> channel) { monitor_.excuse(channel); }
 
   // These four are as of the last `read`.
@@ -67,6 +71,7 @@ class Instruments {
   std::optional<std::int32_t> good_flow_mm_s_;
   std::optional<SensorAlarm> alarm_;
   bool is_tested_ = true;
+  TestNumber last_test_;
   ProofReadings proof_readings_;
   std::uint32_t faults_ = 0;
   OutputCounts outputs_{};

@@ -64,6 +64,9 @@ std::string reason_for(const ProofProgress& progress, const SignalSet& signals) 
     case ProofFailure::none:
     case ProofFailure::withheld: break;
     case ProofFailure::unsupervised: return "the command that supervises the test fell silent";
+    case ProofFailure::unsaved:
+      return "two replicas must save that the test has begun, and did not: see `tidal status` for "
+             "a failing disk";
     case ProofFailure::alarm: return describe(progress.alarm, signals);
     case ProofFailure::too_fast:
       return progress.step == ProofStep::await_own_stop
@@ -115,7 +118,7 @@ std::optional<Demand> ProofTest::advance(const ProofReadings& seen, Duration cyc
   if (progress_.step == ProofStep::trip_switch && seen.has_switch_tripped) go_on();
 
   if (progress_.step == ProofStep::await_own_stop) {
-    await_own_stop(seen);  // the device now ignores its demands, which raises alarms
+    await_own_stop(seen);  // the tripped switch is itself an alarm
   } else if (seen.unexcused_alarm) {
     progress_.alarm = *seen.unexcused_alarm;
     fail(ProofFailure::alarm);

@@ -33,6 +33,7 @@ enum class ProofFailure : std::uint8_t {
   none,
   withheld,      // by a lock, an order to stop, or the silence of the replicas
   unsupervised,  // the person's command has ended or hangs
+  unsaved,       // the replicas have not saved that it has begun
   alarm,         // of a signal that was not unplugged
   too_fast,
   witness_stands_still,

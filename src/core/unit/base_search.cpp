@@ -1,6 +1,7 @@
 #include "core/unit/base_search.hpp"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "core/unit/membership.hpp"
@@ -281,7 +282,8 @@ void BaseSearch::report(const Outlook& replica, const Follower& follower, const 
   attempt_.reports[replica.index()] = {disk};
   outbox.post(replica.topology.both_peers, disk);
   if (!follower.is_member()) return;
-  const MemberReport member{run_, disk.assigned, *follower.furthest()};
+  MemberReport member{run_, disk.assigned, *follower.furthest()};
+  member.state.law.kept = follower.law_to_keep();
   attempt_.reports[replica.index()].member = member;
   outbox.post(replica.topology.both_peers, member);
 }
@@ -359,7 +361,7 @@ GenerationId BaseSearch::warm_generation() const {
 // Null unless enough members of that generation have reported, and two replicas in all.
 const GroundState* BaseSearch::latest_of(GenerationId generation) const {
   const auto position = [](const GroundState& state) {
-    return std::pair{state.run.number, state.place};
+    return std::tuple{state.run.number, state.place, state.law.kept != Hash{}};
   };
   const GroundState* latest = nullptr;
   int members = 0;

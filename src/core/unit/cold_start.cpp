@@ -22,6 +22,7 @@ void ColdStartTally::add(const DiskReport& report) {
 void ColdStartTally::add(const ActuatorFeedback& turbine) {
   latest_ = std::max({latest_, turbine.durable.generation + 1, turbine.locks.changed});
   at_turbine_ = turbine.unit_format;
+  law_may_hold_stop_ = turbine.law_may_hold_stop;
   has_run_before_ = turbine.durable != Version{};
 }
 
@@ -92,6 +93,7 @@ bool ColdStartTally::is_best_disk_unrelated(Version durable) const {
 GroundState ColdStartTally::initial_state(const Configuration& configuration, Hash unique) const {
   GroundState state{
       .cycle = latest_, .lineage = unique, .law = {configuration.law}, .setpoint_state = best_};
+  state.law.may_hold_stop = law_may_hold_stop_;
   SetpointState& setpoints = state.setpoint_state;
   setpoints.version.generation = latest_;
   setpoints.configuration = configuration;

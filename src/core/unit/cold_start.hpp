@@ -86,6 +86,7 @@ class ColdStartTally {
   Cycle latest_;
   Cycle resumption_;
   Format at_turbine_ = 0;
+  bool law_may_hold_stop_ = false;
   bool has_run_before_ = false;  // as far as the turbine knows
   SetpointState best_;
   Drain drain_;  // the newest that any replica remembers; it is not saved

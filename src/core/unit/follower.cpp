@@ -25,7 +25,7 @@ void Follower::on_sample(const SampleFrame& frame) {
 // ---- Stepping ----
 
 void Follower::start(const GroundState& base, const NoteKey& key) {
-  machine_.start(base, key);
+  if (!machine_.start(base, key)) return;
   checkpoint_.clear();
   on_progress();
 }
@@ -80,6 +80,13 @@ void Follower::on_progress() {
 const GroundState* Follower::furthest() const {
   if (!is_member_) return nullptr;
   return has_set_aside_ ? &set_aside_ : &state();
+}
+
+Hash Follower::law_to_keep() const {
+  const GroundState* last = furthest();
+  const bool is_its_law =
+      last != nullptr && last->run == state().run && last->place == state().place;
+  return is_its_law ? machine_.law_to_keep() : Hash{};
 }
 
 GenerationId Follower::member_of() const {

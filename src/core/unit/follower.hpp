@@ -48,6 +48,8 @@ class Follower {
 
   // ---- Stepping ----
 
+  // If the base keeps a law's state that this replica lacks, it must join from a checkpoint
+  // instead.
   void start(const GroundState& base, const NoteKey& key);
   // Null if it has no state, or lacks that entry.
   [[nodiscard]] const LogEntry* next_entry() const;
@@ -77,6 +79,7 @@ class Follower {
   [[nodiscard]] const GroundState& state() const { return machine_.state(); }
   // Null unless it is a member.
   [[nodiscard]] const GroundState* furthest() const;
+  [[nodiscard]] Hash law_to_keep() const;  // of that state; see StateMachine
   [[nodiscard]] GenerationId member_of() const;
   // Whether it is a member, and the turbine has shown that no pair came after its furthest state.
   [[nodiscard]] bool has_last_pair() const;

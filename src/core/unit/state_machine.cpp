@@ -4,6 +4,7 @@
 #include <cstring>
 #include <limits>
 #include <tuple>
+#include <utility>
 
 #include "core/unit/export_allowance.hpp"
 #include "core/unit/in_force.hpp"
@@ -18,15 +19,25 @@ namespace {
 
 constexpr std::uint8_t discords_to_blame_law = 2;
 
+void save_turbine_run_again(GroundState& state) {
+  ++state.setpoint_state.turbine_run.count;
+  state.is_run_saved = false;
+  count_change(state.setpoint_state.seal);
+}
+
 // A run stays refuted until a pair has told the turbine so.
 void follow_turbine_run(GroundState& state, RunId shown, bool has_told_refutation) {
   TurbineRun& known = state.setpoint_state.turbine_run;
   if (known.id == refuted_run && !has_told_refutation) return;
   if (shown == RunId{} || shown == known.id) return;
   known.id = shown;
-  ++known.count;
-  state.is_run_saved = false;
-  count_change(state.setpoint_state.seal);
+  save_turbine_run_again(state);
+}
+
+void follow_proof_tests(GroundState& state, TestNumber shown) {
+  if (shown <= state.setpoint_state.last_test) return;
+  state.setpoint_state.last_test = shown;
+  save_turbine_run_again(state);
 }
 
 // Its votes may reach the turbine some cycles before its peers take its heartbeats for fresh. Those
@@ -97,13 +108,21 @@ bool is_well_formed(const GroundState& state) {
 
 bool needs_no_law(const GroundState& state) { return state.law.fault == LawFault::missing; }
 
-void StateMachine::start(const GroundState& base, const NoteKey& key) {
+Hash StateMachine::law_to_keep() const {
+  const bool must_keep = state_.law.may_hold_stop && state_.law.fault == LawFault::none;
+  return must_keep && law() != nullptr && is_intact() ? law()->digest() : Hash{};
+}
+
+bool StateMachine::start(const GroundState& base, const NoteKey& key) {
+  const bool keeps_law = base.law.kept != Hash{};
+  if (keeps_law && law_to_keep() != base.law.kept) return false;
   state_ = base;
   key_ = key;
   damage_mark_ = 0;
   requests_.clear();
-  load_law();
+  keeps_law ? law()->interrupt() : load_law();
   digest_ = present_digest();
+  return true;
 }
 
 // ---- One step ----
@@ -157,6 +176,7 @@ void StateMachine::step_agreed(const LogEntry& entry, const Note* note) {
   if (note != nullptr) apply(*note);
   keep_outgoing(state_, before);
   follow_turbine_run(state_, entry.turbine_run, has_told_refutation);
+  follow_proof_tests(state_, entry.last_test);
   choose_leader(state_, note != nullptr && note->stands_down);
 }
 
@@ -256,6 +276,8 @@ void StateMachine::run_law(const LogEntry& entry, Duration elapsed, bool is_rest
                  .signals = {signals_.get(), &entry.measurements}};
   Trip unlatched = is_trip(entry.stop) ? Trip::none : state_.actuation.trip;
   LawFault& fault = state_.law.fault;
+  const bool is_law_blank =
+      std::exchange(state_.law.kept, {}) == Hash{} && state_.place == Place{1};
 
   if (entry.poll.obeyed) state_.discords = 0;
   if (entry.poll.discordant_votes() == replicas_per_unit &&
@@ -275,12 +297,17 @@ void StateMachine::run_law(const LogEntry& entry, Duration elapsed, bool is_rest
   } else if (fault != LawFault::none && is_restarted) {
     fault = LawFault::none;
     input.elapsed = 0ns;
+  } else if (fault == LawFault::none && is_law_blank && state_.law.may_hold_stop) {
+    fault = LawFault::state_lost;
   }
 
   LawStep result{.fault = fault == LawFault::none ? LawFault::missing : fault};
   if (fault == LawFault::none && law() != nullptr) result = law()->step(input);
   fault = result.fault;
   is_law_lost_ = result.lost;
+  // A fault is on no disk, so it counts as held by the law until the turbine has latched a trip.
+  if (fault == LawFault::none || is_trip(entry.stop))
+    state_.law.may_hold_stop = result.may_hold_stop;
   state_.actuation =
       fault == LawFault::none ? result.actuation : trip_for_faulty_law(input.sensors, ratings_);
   if (unlatched != Trip::none) state_.actuation.trip = unlatched;
@@ -320,7 +347,9 @@ Ballot StateMachine::ballot(TurbineId unit) const {
                   .turbine_run = setpoints.turbine_run.id,
                   .is_run_saved = state_.is_run_saved,
                   .unit_format = setpoints.configuration.format,
-                  .seated = state_.seated};
+                  .seated = state_.seated,
+                  .law_may_hold_stop = state_.law.may_hold_stop,
+                  .last_test = setpoints.last_test};
   if (const auto& move = state_.move) command.learner = Instance{{unit, move->replica}, move->host};
   return {command, successor_epoch(state_), digest_};
 }

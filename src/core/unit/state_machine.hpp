@@ -10,6 +10,12 @@
 // replica computes another digest, and the other two outvote it. A law that is not deterministic
 // shows as three different votes, twice without a pair between, although each replica has replayed
 // meanwhile.
+//
+// A library may have decided to shut its turbine down long before any command shows it. So a new
+// run does not erase such a law's state. The base names the state by its digest, a replica that
+// lacks it fetches a checkpoint, and the law goes on only to find out what it had decided. If no
+// member has the state any more, the run begins with the fault `state_lost`, which latches. The
+// turbine keeps a note of such a state with its proof, so a cold start knows of the loss too.
 #pragma once
 
 #include <memory>
@@ -62,8 +68,11 @@ class StateMachine {
         ratings_(ratings),
         horizon_cycles_(static_cast<std::uint8_t>(horizon_cycles)) {}
 
-  // From the base of a run, whose digest is its `hash_of`. The law starts afresh.
-  void start(const GroundState& base, const NoteKey& key);
+  // From the base of a run, whose digest is its `hash_of`. The law starts afresh, unless the base
+  // keeps its state. If this machine lacks that state, it returns false and changes nothing.
+  bool start(const GroundState& base, const NoteKey& key);
+  // The digest of the law's state, if that is intact and a base must keep it; otherwise zero.
+  [[nodiscard]] Hash law_to_keep() const;
   // Returns false if the state is lost: to a flipped bit, or with this replica's copy of the law.
   [[nodiscard]] bool step(const LogEntry& entry, ReplicaLog& log);
   // Steps a copy, and leaves `log` as it was. A hosted law cannot be copied, so it is stepped and

@@ -63,6 +63,8 @@ struct ActuatorFeedback {
   Since<13, std::uint32_t> faults{};  // a bit for each that the device reports now
   Since<13, std::optional<std::uint64_t>> energy_at_start_j{};  // the meter's, when it started
   bool has_retained_proof = false;  // its proof never lay on a disk, which may be an old one
+  bool law_may_hold_stop = false;   // as the last pair said, even before a restart
+  TestNumber last_test{};           // the last proof test that the turbine knows was begun
 
   [[nodiscard]] bool has_taken_lock(LockId id) const {
     for (unsigned index = 0; index < locks.held.size(); ++index) {
@@ -127,7 +129,7 @@ struct SampleFrame {
   [[nodiscard]] LogEntry entry() const {
     const ActuatorFeedback& feedback = sample.feedback;
     return {sample.cycle, sample.sensors, feedback.latch.cause, feedback.locks,
-            feedback.run, poll,           measurements};
+            feedback.run, poll,           measurements,         feedback.last_test};
   }
 };
 
@@ -150,6 +152,8 @@ struct Command {
   Format unit_format = 0;     // so that lost disks do not lower it
   Assignment seated;          // whose votes count from the next cycle
   std::optional<Instance> learner;  // who is to get samples too
+  bool law_may_hold_stop = false;   // so that a cold start knows what it has lost
+  TestNumber last_test{};           // the last that the unit has seen; it is saved with the run
 
   friend bool operator==(const Command&, const Command&) = default;
 };

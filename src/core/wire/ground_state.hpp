@@ -345,10 +345,14 @@ constexpr RunId run_id_of(Incarnation turbine) {
   return static_cast<RunId>(static_cast<std::uint64_t>(turbine) % (UINT32_MAX - 1) + 1);
 }
 
+template <>
+inline constexpr bool is_sparse<TestNumber> = true;
+
 // The last run of its turbine that a unit has seen; see core/actuator/proof.hpp.
 struct TurbineRun {
   RunId id{};
-  std::uint16_t count = 0;  // of those seen in this generation, which orders the saved copies
+  // Of the runs and proof tests seen in this generation. It orders the saved copies.
+  std::uint16_t count = 0;
 };
 
 // Which host runs each replica of a unit.
@@ -400,6 +404,8 @@ struct SetpointState {
   Since<13, StopId> relatched{};  // the last stop that the turbine was made to latch again
   // From a revision's entry to its start; see core/unit/in_force.hpp.
   Since<13, std::uint8_t> delay_cycles{};
+  TestNumber
+      last_test{};  // the last proof test that was begun; see core/actuator/device_control.hpp
 
   [[nodiscard]] Cycle start_of(const Receipt& receipt) const {
     return newest_start - static_cast<std::uint8_t>(newest_start.value - receipt.start_low_byte);
@@ -537,6 +543,10 @@ struct LawState {
   Hash fingerprint{};
   // It stays off until the turbine is restarted, or the law replaced.
   LawFault fault = LawFault::none;
+  // The law's state may hold a stop that the turbine has yet to latch, so it must not be erased.
+  bool may_hold_stop = false;
+  // Only in a base: the digest of that state, if a member still has it. See state_machine.hpp.
+  Hash kept{};
 };
 
 // A gateway's lease of export capacity to one turbine; see core/unit/export_allowance.hpp.
@@ -592,7 +602,7 @@ struct GroundState {
   std::optional<Allowance> allowance;  // includes one that has lapsed, and still holds the cap down
   Assignment seated;                   // whose votes the turbine is to count
   std::optional<Relocation> move;
-  bool is_run_saved = false;  // two disks have `setpoint_state.turbine_run`
+  bool is_run_saved = false;  // two disks have the `turbine_run` and the `last_test`
   Since<13, Bounded<Outgoing, limits::longest_horizon_cycles>> outgoing{};  // oldest first
   // A rehearsal loses this if it picks a wrong format.
   Since<rehearsal_format, bool> is_rehearsed{};

@@ -76,6 +76,7 @@ struct LogEntry {
   RunId turbine_run{};
   Poll poll;
   PackedMeasurements measurements{};
+  TestNumber last_test{};
 };
 
 // Consecutive entries, each encoded in the first format, for a replica that has missed them.

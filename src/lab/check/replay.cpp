@@ -51,9 +51,15 @@ class LawReplay {
            laws_.is_library((record != nullptr ? record->configuration : configuration_).law);
   }
 
+  // A generation's replay cannot tell what the one before it had left.
+  [[nodiscard]] bool may_lose_state_in(const Stepped& next) const {
+    return next.begins_run && (may_hold_stop_ || !known_ || !has_stepped_);
+  }
+
   std::map<Cycle, std::string>& library_faults() { return library_faults_; }
 
   Expected step_to(const Stepped& step, LawFault reported) {
+    has_stepped_ = true;
     is_reported_failed_ = reported != LawFault::none;
     if (reported == LawFault::diverged) last_.trip = Trip::none;  // it may have been one law's own
     in_force_.advance_to(step);
@@ -77,7 +83,7 @@ class LawReplay {
     known_ &= signals_.empty() || measurements.count() == run_.info.signals.all_inputs();
     input.signals = {&signals_, &measurements};
     input.export_cap_w = in_force_.export_cap_w(cycle);
-    if (step.begins_run && !failed_) begin_afresh(input);
+    if (step.begins_run && !failed_) begin_run(input);
     follow_delay(step, input);
     if (const Configured* record = configured_by(step.hash)) configuration_ = record->configuration;
     // Before the first format, a unit and even a library's wrapper computed in other ways.
@@ -127,8 +133,16 @@ class LawReplay {
     return found == records.end() ? nullptr : &*found;
   }
 
+  // A library that may hold a shutdown is never erased. If the unit has lost it, it reports a
+  // fault.
+  void begin_run(LawInput& input) {
+    if (!may_hold_stop_) return begin_afresh(input);
+    running_->interrupt();
+    input.elapsed = 0ns;
+  }
+
   void begin_afresh(LawInput& input) {
-    failed_ = false;
+    failed_ = may_hold_stop_ = false;
     running_ = laws_.start(law_);
     input.elapsed = 0ns;
   }
@@ -138,6 +152,7 @@ class LawReplay {
     if (!failed_) {
       const LawStep result = running_->step(input);
       if (result.lost) throw std::runtime_error("the library's process has ended; check again");
+      may_hold_stop_ = result.may_hold_stop;
       if (result.fault == LawFault::none) return result.actuation;
       if (laws_.is_library(law_)) library_faults_.emplace(cycle_, result.cause);
     }
@@ -154,11 +169,13 @@ class LawReplay {
   Cycle released_in_;  // from the last hold
   SetpointsInForce in_force_;
   bool known_;
+  bool has_stepped_ = false;
   Cycle cycle_;
   RunningLaw* running_ = nullptr;
   std::map<Cycle, std::string> library_faults_;
   Actuation last_;
   bool failed_ = false;
+  bool may_hold_stop_ = false;
   bool is_reported_failed_ = false;  // in this step, in a way that a replay cannot repeat
   std::size_t restarts_ = 0;
   std::size_t unrecorded_ = 0;
@@ -185,10 +202,13 @@ LawFault reported_fault(const UnitRun& run, const Stepped& step, const LawReplay
                         Findings& findings) {
   const auto& records = run.evidence.law_faults;
   const auto record = std::ranges::find(records, step.hash, &LawFailed::step);
-  if (record == records.end() ||
-      is_repeatable(record->fault, law.runs_library_in(step), run.info.kind)) {
-    return LawFault::none;
+  if (record == records.end()) return LawFault::none;
+  if (record->fault == LawFault::state_lost) {
+    findings.expect(law.may_lose_state_in(step), PromiseId::p1, step.cycle,
+                    "its law was given up for the loss of a state that it did not have");
+    return record->fault;
   }
+  if (is_repeatable(record->fault, law.runs_library_in(step), run.info.kind)) return LawFault::none;
   findings.expect(run.info.kind != RunKind::simulation, PromiseId::p1, step.cycle,
                   "its law was given up as {}", name_of(record->fault));
   return record->fault;

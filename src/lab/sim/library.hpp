@@ -28,6 +28,7 @@ class SimulatedLibrary final : public RunningLaw {
   }
   [[nodiscard]] bool restore(Bytes checkpoint) override;
   void reset() override;
+  void interrupt() override { law_.interrupt(); }
   std::span<std::byte> memory() override { return law_.memory(); }
 
  private:

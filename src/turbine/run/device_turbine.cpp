@@ -67,15 +67,22 @@ void DeviceTurbine::read_if_due() {
     control_.on_long_pause(now - *read_at_);
   }
   read_at_ = now;
-  control_.set_tested(orders_.is_tested);
+  read_record();
   control_.observe(device_.values());
   report();
 }
 
+void DeviceTurbine::read_record() {
+  const TestNumber number = orders_.last_test;
+  control_.set_tested(orders_.is_tested, number);
+}
+
 void DeviceTurbine::supervise_test() {
   const std::uint32_t asked_for = orders_.tests_asked_for;
-  if (std::exchange(tests_begun_, asked_for) != asked_for) control_.begin_test();
-  if (!may_be_tested_) control_.fail_test(ProofFailure::withheld);
+  if (std::exchange(tests_begun_, asked_for) != asked_for) {
+    read_record();
+    control_.begin_test();
+  }
   if (steady_clock::now() > orders_.supervised_until.load()) {
     control_.fail_test(ProofFailure::unsupervised);
   }
@@ -85,7 +92,7 @@ void DeviceTurbine::report() {
   DeviceReport report{.alarm = instruments().alarm(),
                       .faults = instruments().faults(),
                       .stuck = instruments().stuck_values(),
-                      .may_be_tested = may_be_tested_,
+                      .permit = control_.permit(),
                       .tests_begun = tests_begun_};
   if (const std::optional<ProofTest>& test = control_.test()) report.test = test->progress();
   device_.problem().copy(report.problem.data(), report.problem.size() - 1);

@@ -16,14 +16,16 @@ struct DeviceReport {
   std::array<char, 256> problem{};  // the driver's
   std::bitset<max_turbine_faults> faults;
   std::optional<StuckValues> stuck;  // from the first report on
-  bool may_be_tested = false;
+  TestPermit permit{};
   std::uint32_t tests_begun = 0;
   ProofProgress test{};  // of the last of those
 };
 
 // What that thread leaves for the cycle. See proof_server.hpp.
 struct ProofOrders {
+  // A test that begins clears the first of these before it raises the second.
   std::atomic<bool> is_tested = false;
+  std::atomic<TestNumber> last_test{};
   std::atomic<std::uint32_t> tests_asked_for = 0;
   // The cycle keeps this time itself, so a test ends even if that thread hangs.
   std::atomic<std::chrono::steady_clock::time_point> supervised_until{};
@@ -41,7 +43,7 @@ class DeviceTurbine {
   bool is_ready();
 
   // Whether a proof test may turn the rotor in the cycles that follow.
-  void permit_test(bool is_permitted) { may_be_tested_ = is_permitted; }
+  void permit_test(const TestPermit& permit) { control_.permit_test(permit); }
 
   void advance(Duration cycle, const Demand& demand);
   Sensors read_sensors();
@@ -58,6 +60,7 @@ class DeviceTurbine {
   using Instant = std::chrono::steady_clock::time_point;
 
   void read_if_due();
+  void read_record();
   void supervise_test();
   void report();
 
@@ -70,7 +73,6 @@ class DeviceTurbine {
 
   DeviceControl control_;
   bool is_driving_ = false;
-  bool may_be_tested_ = false;
   std::uint32_t tests_begun_ = 0;
   std::optional<Instant> read_at_;
   std::uint64_t receipt_for_ = 0;  // a demand's number

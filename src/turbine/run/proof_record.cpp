@@ -48,23 +48,38 @@ std::string wiring_of(TurbineId turbine, const TurbineMap& map) {
   return fmt::format("{:016x}", static_cast<std::uint64_t>(hash_bytes(as_bytes(std::span{text}))));
 }
 
+struct RecordLine {
+  std::string result;
+  std::string wiring;
+  TestNumber test;
+};
+
+// The unit keeps the highest number for good, so a damaged one must leave room for later tests.
+RecordLine line_in(const std::filesystem::path& file) try {
+  constexpr std::uint64_t highest_number = std::uint64_t{1} << 48U;
+  std::istringstream words{read_text_file(file)};
+  RecordLine line;
+  words >> line.result >> line.wiring >> line.test.value;
+  return line.test.value > highest_number ? RecordLine{} : line;
+} catch (const InputError&) {
+  return {};
+}
+
 }  // namespace
 
 ProofRecord::ProofRecord(const std::filesystem::path& data_folder, TurbineId turbine,
                          const TurbineMap& map)
     : file_(data_folder / fmt::format("tested-{}", turbine)), wiring_(wiring_of(turbine, map)) {}
 
-bool ProofRecord::is_passed() const try {
-  std::istringstream words{read_text_file(file_)};
-  std::string result;
-  std::string wiring;
-  return words >> result >> wiring && result == "passed" && wiring == wiring_;
-} catch (const InputError&) {
-  return false;
+bool ProofRecord::is_passed() const {
+  const RecordLine line = line_in(file_);
+  return line.result == "passed" && line.wiring == wiring_;
 }
 
-bool ProofRecord::write(std::string_view result) const {
-  return replace_durably(file_, fmt::format("{} {}\n", result, wiring_));
+TestNumber ProofRecord::last_test() const { return line_in(file_).test; }
+
+bool ProofRecord::write(std::string_view result, TestNumber test) const {
+  return replace_durably(file_, fmt::format("{} {} {}\n", result, wiring_, test.value));
 }
 
 }  // namespace tidal

@@ -15,6 +15,12 @@ std::string cannot_record(const ProofRecord& record) {
                      record.file().string());
 }
 
+// The date keeps the tests in order even if the plant and the unit have both lost their disks.
+TestNumber number_after(TestNumber last) {
+  const auto utc_s = std::max(std::chrono::system_clock::now().time_since_epoch(), 0ns) / 1s;
+  return std::max(last + 1, TestNumber{static_cast<std::uint64_t>(utc_s)});
+}
+
 }  // namespace
 
 ProofServer::ProofServer(std::filesystem::path data_folder,
@@ -66,14 +72,18 @@ std::optional<std::string> ProofServer::begin(SupervisedTest& test, std::string_
     return "Failed: another command is testing this turbine: end that one first";
   }
   const TestedTurbine& turbine = found->second;
-  if (!turbine.reports.newest().may_be_tested) {
+  const TestPermit permit = turbine.reports.newest().permit;
+  if (!permit.may_turn) {
     return describe(ProofProgress{.failure = ProofFailure::withheld}, turbine.signals);
   }
-  if (!turbine.record.record_beginning()) return cannot_record(turbine.record);
+  const TestNumber number =
+      number_after(std::max(permit.last_test, turbine.orders.last_test.load()));
+  if (!turbine.record.record_beginning(number)) return cannot_record(turbine.record);
 
   os::warn(fmt::format("turbine {} begins a proof test", id));
   test.turbine = id;
   turbine.orders.is_tested = false;
+  turbine.orders.last_test = number;
   turbine.orders.supervised_until = steady_clock::now() + proof_silence;
   test.number = ++turbine.orders.tests_asked_for;
   return std::nullopt;
@@ -90,7 +100,7 @@ std::optional<std::string> ProofServer::follow(SupervisedTest& test, const Teste
     }
     return std::nullopt;
   }
-  if (!turbine.record.record_pass()) return cannot_record(turbine.record);
+  if (!turbine.record.record_pass(turbine.orders.last_test)) return cannot_record(turbine.record);
   turbine.orders.is_tested = true;
   return line;
 }

@@ -59,6 +59,7 @@ class LoggedDevice {
                 {map.timing.poll,
                  std::max(map.timing.demand_lifetime, limits::watchdog_cycles * cycle)}) {
     orders_.is_tested = record_.is_passed();
+    orders_.last_test = record_.last_test();
   }
 
   TestedTurbine for_tests() { return {map_.declared.signals, record_, orders_, reports_}; }

@@ -211,6 +211,9 @@ static void at_each_call(float* records) {
   if (is("never_pitches")) records[PITCH_DEMAND_RAD] = 0;
   if (is("wants_everything")) records[PITCH_DEMAND_RAD] = -1, records[TORQUE_DEMAND_NM] = 1e9F;
   if (is("always_feathers")) records[PITCH_DEMAND_RAD] = 1.5F;
+  if (is("shuts_down_slowly") && calls > atoi(path)) {  // as ROSCO does, but only as far as 70 deg
+    records[PITCH_DEMAND_RAD] = fminf(0.16F + 0.000218F * (float)(calls - atoi(path)), 1.22F);
+  }
   if (is("hardly_loads")) records[TORQUE_DEMAND_NM] /= 10;
 }
 
