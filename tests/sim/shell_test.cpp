@@ -67,6 +67,7 @@ TEST_F(Shell, ADatagramWakesNoOtherNode) {
 }
 
 TEST_F(Shell, RefusesToTraceATurbineThatTheRunLacks) {
+  Trace trace;
   trace.unit = scenario.array.turbines;
   EXPECT_THROW(simulate(scenario, trace), InputError);
 }
