@@ -18,7 +18,7 @@ struct RowHead {
 };
 
 // A head and its message may take this much. With that, any row fits a frame of its own.
-inline constexpr std::size_t row_bytes = limits::frame_bytes - 95;
+inline constexpr std::size_t row_bytes = limits::frame_bytes - 96;
 // Of that, the message has this much, besides the byte that says its kind.
 inline constexpr std::size_t message_bytes = row_bytes - max_encoded_bytes<RowHead>() - 1;
 
