@@ -38,8 +38,6 @@ struct NetworkDelays {
   // What each machine's link carries in each direction on each network. The planner is not told, so
   // it may be less than the plan asks for.
   std::optional<double> link_mbit_s{};
-
-  static constexpr Duration link_queue = 20ms;  // a datagram that would wait longer is dropped
 };
 
 // The cores that the simulator's replicas share, and the mean time that each piece of work takes of
@@ -51,6 +49,7 @@ struct SharedCores {
   Duration wake = 15us;
   Duration receive = 3us;  // for each frame
   Duration send = 8us;
+  Duration replica = 10us;  // added to a wake for each replica of a group after the first
 };
 
 // A DISCON library, which every turbine runs from the start. Its files need exist only for a run.

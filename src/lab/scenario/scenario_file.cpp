@@ -109,6 +109,7 @@ void describe(Form& form, SharedCores& cores) {
   form.duration("wake_us", cores.wake, 1us, 0s, 1s);
   form.duration("receive_us", cores.receive, 1us, 0s, 1s);
   form.duration("send_us", cores.send, 1us, 0s, 1s);
+  form.duration("replica_us", cores.replica, 1us, 0s, 1s);
 }
 
 template <typename Form>

@@ -32,6 +32,19 @@ void draw_array(Scenario& scenario, ScenarioRng& rng) {
   scenario.operators.dispatch_hz = rng.one_of({0.0, 0.0, 0.0, 2.0});
 }
 
+// The stations need not divide the array evenly, nor the groups a station, so the sizes are mixed.
+void draw_groups(Scenario& scenario, ScenarioRng& rng) {
+  ArraySize& array = scenario.array;
+  const double orders_per_turbine = scenario.operators.setpoints_per_s / array.turbines;
+  array.turbines = rng.chance(0.02) ? rng.one_of<TurbineId>({12, 12, 25, 51})
+                                    : rng.one_of<TurbineId>({2, 2, 3, 3, 4, 5, 7});
+  array.turbines_per_controller = array.turbines > 12 ? 50 : rng.one_of<TurbineId>({2, 2, 3, 50});
+  array.turbines_per_station = array.turbines_per_controller + rng.one_of<TurbineId>({0, 1, 50});
+  const int groups = (array.turbines - 1) / array.turbines_per_controller + 1;
+  array.hosts = std::min(rng.one_of<HostId>({3, 3, 4, 5, 6}), HostId(3 * groups));
+  scenario.operators.setpoints_per_s = orders_per_turbine * std::min<int>(array.turbines, 12);
+}
+
 // Fails one replica of a unit at a time, with time to rejoin in between, so P4 applies throughout.
 void draw_tolerated_faults(Scenario& scenario, ScenarioRng& rng) {
   const FaultMix mix = FaultMix::tolerated(rng);
@@ -299,28 +312,24 @@ void draw_faults_of_one_network(Scenario& scenario, ScenarioRng& rng) {
   }
 }
 
+void draw_networks(Scenario& scenario, ScenarioRng& rng) {
+  if (!rng.chance(0.25)) return;
+  scenario.array.networks = 2;
+  draw_faults_of_one_network(scenario, rng);
+}
+
 // Gives some of the runs I/O stations or two networks. This too has a stream of its own.
 void draw_wiring(std::vector<Scenario>& scenarios) {
   ScenarioRng rng{random_for(scenarios.front(), RandomStream::wiring).next()};
   for (Scenario& scenario : scenarios) {
     scenario.array.turbines_per_station = rng.one_of<TurbineId>({1, 1, 1, 2, 50});
-    if (!rng.chance(0.25)) continue;
-    scenario.array.networks = 2;
-    draw_faults_of_one_network(scenario, rng);
+    draw_networks(scenario, rng);
   }
 }
 
-}  // namespace
-
-bool ends_under_a_fault(const Scenario& scenario) {
-  return std::ranges::any_of(
-      scenario.events, [&](const ScenarioEvent& event) { return event.lasts > scenario.duration; });
-}
-
-std::vector<Scenario> draw_scenarios(std::uint64_t seed) {
-  ScenarioRng rng{seed};
-  Scenario scenario{.seed = seed};
-  draw_array(scenario, rng);
+// The main run on that array, and its variants.
+std::vector<Scenario> draw_runs(Scenario scenario, ScenarioRng& rng) {
+  const std::uint64_t seed = scenario.seed;
   const bool tolerated = rng.chance(0.3);
   scenario.name = fmt::format("seed {}, {}", seed, tolerated ? "one fault at a time" : "overlaps");
   (tolerated ? draw_tolerated_faults : draw_overlapping_faults)(scenario, rng);
@@ -354,7 +363,63 @@ std::vector<Scenario> draw_scenarios(std::uint64_t seed) {
   draw_plant_disks(scenario, scenarios);
   draw_lasting_fault(scenario, scenarios);
   draw_whole_gateways(scenarios);
+  return scenarios;
+}
+
+// Faults that hit one unit and spare the rest of its group. They make the units of a group differ
+// in their leaders, members and moves, which faults of whole nodes seldom do.
+void draw_faults_of_single_units(Scenario& scenario, ScenarioRng& rng) {
+  const Duration longest_gap = rng.one_of({500ms, 2000ms, 6000ms});
+  for (Duration at = rng.between(0ms, 1s); at < fault_span; at += rng.between(0ms, longest_gap)) {
+    const Targets replicas = selectors({rng.one_of({"leader:any", "follower:any", "unit:any"})});
+    if (rng.chance(0.4)) {
+      scenario.events.push_back({at, verb::CorruptState{rng.chance(0.8)}, replicas});
+      continue;
+    }
+    scenario.events.push_back({at, verb::LoseRows{rng.one_of({5.0, 40.0, 100.0, 100.0})},
+                               rng.chance(0.2) ? selectors({"turbine:any"}) : replicas,
+                               std::min(rng.log_uniform(2ms, 3s), fault_span - at)});
+  }
+  // These faults may keep one damaged disk from catching up before the next is damaged.
+  if (needs_engineer(scenario)) add_engineer(scenario);
+}
+
+// One more run, of any kind, on an array of groups. This too has a stream of its own.
+void draw_run_in_groups(std::vector<Scenario>& scenarios) {
+  ScenarioRng rng{random_for(scenarios.front(), RandomStream::groups).next()};
+  if (!rng.chance(0.2)) return;
+  Scenario scenario{.seed = scenarios.front().seed};
+  draw_array(scenario, rng);
+  draw_groups(scenario, rng);
+  const std::vector<Scenario> runs = draw_runs(scenario, rng);
+  scenario = runs.size() > 1 && rng.chance(0.5)
+                 ? rng.one_of(std::vector(runs.begin() + 1, runs.end()))
+                 : rng.one_of(runs);
+  scenario.name += ", in groups";
+  if (ArraySize& array = scenario.array; array.whole_gateways) {
+    array.turbines = rng.one_of<TurbineId>({2, 2, 3});
+    array.turbines_per_station = array.turbines_per_controller = 2;
+  } else if (!ends_under_a_fault(scenario) && rng.chance(0.6)) {
+    draw_faults_of_single_units(scenario, rng);
+  }
+  draw_networks(scenario, rng);
+  scenarios.push_back(scenario);
+}
+
+}  // namespace
+
+bool ends_under_a_fault(const Scenario& scenario) {
+  return std::ranges::any_of(
+      scenario.events, [&](const ScenarioEvent& event) { return event.lasts > scenario.duration; });
+}
+
+std::vector<Scenario> draw_scenarios(std::uint64_t seed) {
+  ScenarioRng rng{seed};
+  Scenario scenario{.seed = seed};
+  draw_array(scenario, rng);
+  std::vector<Scenario> scenarios = draw_runs(scenario, rng);
   draw_wiring(scenarios);
+  draw_run_in_groups(scenarios);
   return scenarios;
 }
 

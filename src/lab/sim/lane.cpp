@@ -10,8 +10,8 @@ SimulatedLane::SimulatedLane(EventQueue& queue, const Timing& timing, SharedCore
   queue.at(queue.now(), *this, 0);
 }
 
-void SimulatedLane::add(SimulatedProcess& replica) {
-  schedule_.add(replicas_.size(), replica.instance().node.unit, now());
+void SimulatedLane::add(SimulatedProcess& replica, std::size_t units) {
+  schedule_.add(replicas_.size(), replica.instance().node.unit, now(), units);
   replicas_.push_back(&replica);
 }
 

@@ -18,7 +18,7 @@ class SimulatedLane final : private EventHandler, private CoreUser {
 
   [[nodiscard]] SharedCore& core() const { return core_; }
 
-  void add(SimulatedProcess& replica);
+  void add(SimulatedProcess& replica, std::size_t units);
   void on_sample(const SimulatedProcess& replica);
   void on_asleep(const SimulatedProcess& replica, TrueTime at, TrueTime latest);
 

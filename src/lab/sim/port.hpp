@@ -7,11 +7,17 @@
 
 #include "core/link/link_layer.hpp"
 #include "lab/sim/event_queue.hpp"
-#include "lab/sim/rated_link.hpp"
+#include "os/rated_link.hpp"
 
 namespace tidal::lab::sim {
 
 struct Environment;
+
+// Of a host, an I/O station or a gateway, by network.
+struct MachineLinks {
+  std::array<os::RatedLink, most_networks> out;
+  std::array<os::RatedLink, most_networks> in;
+};
 
 class FrameReceiver {
  public:

@@ -192,12 +192,14 @@ void SimulatedProcess::handle(std::uint64_t token) {
 
 void SimulatedProcess::on_core() {
   has_core_ = true;
-  schedule_step(step_, env_.now() + draw_cost(env_.scenario.cores.wake));
+  Duration work = draw_cost(env_.scenario.cores.wake);
+  work += draw_units_cost();
+  schedule_step(step_, env_.now() + work);
 }
 
 void SimulatedProcess::join(SimulatedLane& lane) {
   lane_ = &lane;
-  lane.add(*this);
+  lane.add(*this, units());
 }
 
 // A new incarnation wakes by itself, and may have done so when the last one's call comes.
@@ -213,6 +215,15 @@ void SimulatedProcess::leave_core() {
 Duration SimulatedProcess::draw_cost(Duration mean) {
   return draw_between(env_.random, mean / 2, mean * 3 / 2);
 }
+
+// The cost of a wake covers one replica.
+Duration SimulatedProcess::draw_units_cost() {
+  const auto further = static_cast<std::int64_t>(units()) - 1;
+  return further > 0 && step_ == LoopStep::wake ? draw_cost(env_.scenario.cores.replica * further)
+                                                : 0ns;
+}
+
+std::size_t SimulatedProcess::units() const { return schedule().units[id().unit].group.size; }
 
 void SimulatedProcess::drain_socket() {
   if (finds_memory_corrupt()) {

@@ -144,6 +144,8 @@ class SimulatedProcess : public FrameReceiver, private EventHandler, private Cor
   void on_core() final;
   void leave_core();
   Duration draw_cost(Duration mean);
+  Duration draw_units_cost();
+  [[nodiscard]] std::size_t units() const;
   void schedule_step(LoopStep step, TrueTime time);
   void drain_socket();
   void clear_socket();
