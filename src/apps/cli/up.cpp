@@ -439,7 +439,8 @@ void run_array(const UpOptions& options) {
   const DemoFaultInjector demo_faults{demo, supervisor};
   const std::size_t turbines = config.turbines_in_service().size();
   log_line(fmt::format("{} turbines, {} controller processes on {} hosts. Gateways: {}", turbines,
-                       turbines * replicas_per_unit, config.hosts_that_are(HostRole::active).size(),
+                       launch.schedule.groups().size() * replicas_per_unit,
+                       config.hosts_that_are(HostRole::active).size(),
                        fmt::join(access.gateways, " ")));
   watch_until_terminated(supervisor, live, access, folder);
 
