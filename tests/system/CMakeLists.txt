@@ -103,6 +103,11 @@ script_test(system.PromisesHoldThroughRandomFaults SIDE_BY_SIDE
 set(short_audit ${tidal} --turbines 6 --hosts 4 --seconds 20)
 script_test(system.PromisesHoldOnTwoNetworksWithStations SIDE_BY_SIDE
             python3 promises_test.py ${short_audit} --mix networks --turbines-per-station 3)
+script_test(system.PromisesHoldInGroups SIDE_BY_SIDE
+            python3 promises_test.py ${tidal} --mix units --turbines 12 --hosts 4 --seconds 15
+            --turbines-per-station 6 --turbines-per-controller 4)
+script_test(system.GroupsAreMaintainedInService SIDE_BY_SIDE python3 trials_test.py
+            groups_keep_every_order_through_new_keys_an_empty_host_growth_and_a_retirement)
 script_test(system.PromisesHoldBehindPlcs SIDE_BY_SIDE
             python3 promises_with.py --plcs ${short_audit} --mix units)
 

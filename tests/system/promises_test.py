@@ -39,6 +39,7 @@ async def load_and_break(flags, folder):
     layout = {"spares": 1, "gateways": flags.gateways, "controlled": mix in CONTROLLED_MIXES}
     networks = 2 if mix in TWO_NETWORK_MIXES else flags.networks
     layout |= {"networks": networks, "turbines_per_station": flags.turbines_per_station}
+    layout |= {"turbines_per_controller": flags.turbines_per_controller}
     site = AsyncSite(flags.tidal, folder, flags.turbines, flags.hosts, horizon=horizon, **layout)
     clients = load.MixedClients(site, draw.random(), rate=flags.rate)
     await site.up()
@@ -55,6 +56,7 @@ async def load_and_break(flags, folder):
     return {
         "about": f"seed {flags.seed}, mix {mix}, {flags.gateways} gateways, horizon {horizon}, "
         f"{networks} network(s), stations of {flags.turbines_per_station}, "
+        f"groups of {flags.turbines_per_controller}, "
         f"disks {'damaged' if disks else 'kept'}",
         "turbines": site.turbines,
         "phases_us": [unit["phase_us"] for unit in site.plan["units"]],
@@ -99,6 +101,7 @@ def main():
     add("--gateways", type=int, choices=[2, 3, 4], default=2)
     add("--networks", type=int, choices=[1, 2], default=1, help="a mix that cuts one has two")
     add("--turbines-per-station", type=int, default=1)
+    add("--turbines-per-controller", type=int, default=1)
     add("--rate", type=float, default=100, help="power limits a second")
     add("--mix", choices=MIXES, help="of faults; by default the seed chooses")
     add("--keep-disks", action="store_true", help="damage no disk")

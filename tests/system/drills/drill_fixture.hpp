@@ -50,16 +50,19 @@ class Drills : public testing::Test {
     const ArraySize size = array_size();
     fmt::print("This machine has {} cores. The drill has {} turbines on {} hosts.\n",
                os::allowed_cores().size(), size.turbines, size.hosts);
+    const std::string wiring =
+        fmt::format("networks = {}, turbines_per_station = {}, turbines_per_controller = {}",
+                    size.networks, size.turbines_per_station, size.turbines_per_controller);
     scenario_ = parse_scenario(fmt::format(R"(
       name = "test"
       duration_s = {}
       event = [{}]
       timing = {{{}}}
-      array = {{turbines = {}, hosts = {}, spares = {}, spare_after_s = {}, zones = {}}}
+      array = {{turbines = {}, hosts = {}, spares = {}, spare_after_s = {}, zones = {}, {}}}
       clocks = {{drift_ppm = 200, pattern = "extremes"}}
       operators = {{count = {}, setpoints_per_s = {}, zipf = 1.1, watch_hz = 10}})",
                                            duration_s, events, timing, size.turbines, size.hosts,
-                                           size.spares, in_s(size.spare_after), size.zones,
+                                           size.spares, in_s(size.spare_after), size.zones, wiring,
                                            size.hosts, std::max(size.turbines / 2, 20)),
                                "the test's scenario");
     if (is_simulated()) {

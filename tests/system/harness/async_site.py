@@ -157,8 +157,9 @@ class AsyncSite(Site):
         return found
 
     def running(self, *nodes):
-        """The pids of those that run now, without waiting for any that is being restarted."""
-        return [pid for pid in self.children(*{self.machine_of(node) for node in nodes}) if node_of(pid) in nodes]
+        """The pids of those that run now, without waiting for any that is being restarted. A group's comes once for each of its nodes."""
+        processes = [self.process_of(node) for node in nodes]
+        return [pid for pid in self.children(*{self.machine_of(node) for node in nodes}) for _ in range(processes.count(node_of(pid)))]
 
     async def freeze(self, pids):
         send_signal(pids, signal.SIGSTOP)

@@ -111,7 +111,7 @@ class Faults:
         if sum(node in replicas(turbine) for node in fates) < 2:
             return  # P9 allows no block for one lost disk
         nodes = [node for node, fate in fates.items() if node in replicas(turbine) and fate == "old" and node not in self.episode["emptied"]]
-        self.episode["emptied"] += nodes
+        self.episode["emptied"] += self.site.with_their_groups(nodes)
         pids = self.site.running(*nodes)
         await self.site.freeze(pids)
         self.site.write_disks(dict.fromkeys(nodes, {}))
@@ -128,11 +128,11 @@ class Faults:
     def _replica(self):
         seat = self.draw.randrange(3)
         nodes = [("turbine", turbine, seat) for turbine in {self.turbine, *self.draw.sample(self.hot, 3)}]
-        return self.draw.choice([self._pause, self._crash])(nodes)
+        return self.draw.choice([self._pause, self._crash])(self.site.with_their_groups(nodes))
 
     def _unit(self):
         nodes = [("turbine", self.turbine, seat) for seat in self.draw.sample(range(3), self.draw.choice([2, 3]))]
-        return self.draw.choice([self._pause, self._crash])(nodes)
+        return self.draw.choice([self._pause, self._crash])(self.site.with_their_groups(nodes))
 
     def _host(self):
         return self._machines([self._a_host()])

@@ -4,7 +4,8 @@ The product does the launching. `LocalArray` wraps one `tidal up`. `Site` follow
 docs/operations.md: it runs `tidal init` and one `tidal host` for each machine, and stands in for
 Ansible and systemd.
 
-A *node* is one process: ("turbine", turbine, replica), ("gateway", n) or ("plant", n). A *machine*
+A *node* is one process: ("turbine", turbine, replica), ("gateway", n) or ("plant", n). The
+replicas of a group share one, which has the name of the first. A *machine*
 is ("host", n), ("gateway", n) or ("plant", 0). A *boot* lasts from a start of the entire array to
 its stop or power cut, and leaves its records in a folder boot-N.
 """
@@ -166,6 +167,7 @@ class Array:
 
     def pids(self, nodes):
         """Waits for any of the nodes that is being restarted."""
+        nodes = [self.process_of(node) for node in nodes]
 
         def all_running():
             if all(self._is_child(self._pids.get(node, 0)) for node in nodes):
@@ -176,6 +178,21 @@ class Array:
         if not wait_until(all_running, START_LIMIT_S):
             raise RuntimeError("a process that died was not started again")
         return [self._pids[node] for node in nodes]
+
+    def process_of(self, node):
+        """An earlier release's plan has no groups."""
+        if node[0] != "turbine":
+            return node
+        firsts = (unit.get("group") for unit in self.plan["units"] if unit["turbine"] == node[1])
+        first = next(firsts, None)
+        return node if first is None else ("turbine", first, node[2])
+
+    def with_their_groups(self, replicas):
+        """All that a fault of their processes hits."""
+        processes = set(map(self.process_of, replicas))
+        everyone = [("turbine", unit["turbine"], seat) for unit in self.plan["units"] for seat in range(3)]
+        others = [each for each in everyone if each not in replicas]
+        return [*replicas, *(each for each in others if self.process_of(each) in processes)]
 
     def hosts_of(self, turbine):
         return self.plan["units"][turbine]["hosts"]
@@ -189,8 +206,8 @@ class Array:
             if host in hosts
         ]
 
-    @staticmethod
-    def _data_name(node):
+    def _data_name(self, node):
+        node = self.process_of(node)
         return f"{node[0]}-{node[1]}" + (f"-seat-{node[2]}" if node[0] == "turbine" else "")
 
     def _lanes(self):
@@ -277,7 +294,7 @@ class Site(Array):
 
     def __init__(
         self, tidal, folder, turbines, hosts, spares=0, gateways=2, divide_cores=False, zones=0,
-        subnets=(), turbines_per_station=1,
+        subnets=(), turbines_per_station=1, turbines_per_controller=1,
     ):
         """`subnets` has the first two bytes of each network's addresses, if not on loopback."""
         super().__init__(tidal, folder, turbines, hosts)
@@ -293,6 +310,8 @@ class Site(Array):
         self.addresses[PLANT] = f"{self._network}.9.1"
         words = ["init", self.site, "--turbines", str(turbines), "--data", "data"]
         words += ["--turbines-per-station", str(turbines_per_station)] * (turbines_per_station > 1)
+        if turbines_per_controller > 1:
+            words += ["--turbines-per-controller", str(turbines_per_controller)]
         for number in range(hosts, hosts + spares):
             self.give_address(("host", number))
         for role, number in self.addresses:

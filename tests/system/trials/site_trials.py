@@ -250,6 +250,33 @@ async def keys_rotate_with_no_restart_and_shut_out_a_stolen_machine(t):
         await t.reboot([stolen])
 
 
+@trial("G5 P9 P11", turbines_per_station=4, turbines_per_controller=4, networks=2)
+async def groups_keep_every_order_through_new_keys_an_empty_host_growth_and_a_retirement(t):
+    """The latch of turbine 3 stops the whole first group."""
+    site, everyone = t.site, list(t.site.addresses)
+    async with t.keeping_orders():
+        pids = sorted(site.children(*everyone))
+        with site.cut(site.udp(everyone, everyone, network=0)):
+            await asyncio.sleep(1)
+        for _ in range(3):
+            await t.command("keys", "rotate")
+            for machine in everyone:
+                t.demand(await site.redeploy(machine), f"{machine} refuses its new keyring")
+        t.demand(sorted(site.children(*everyone)) == pids and await until(site.is_whole, 3), "a node restarted or is cut off")
+        host = site.machine_of(("turbine", 0, 0))
+        await t.reboot([host], dict.fromkeys(site.nodes_on(host), {}))
+        await t.whole()
+        await demand_running(t, range(4, 8), "the rotation, and the loss of a network and a disk")
+        await grow(t, 14)
+        await stage(t, "retire", "--turbine", 4)
+        await t.whole()
+        await demand_running(t, range(5, 14), "the growth, and the retirement of a group's first turbine")
+    config = site.site / "array.toml"
+    config.write_text(config.read_text().replace("turbines_per_controller = 4", "turbines_per_controller = 2"))
+    status, text = await t.tidal("init", site.site, where=[])
+    t.demand(status == 2 and "set it back to 4" in text, f"with other groups, `tidal init` exits with {status}: {text}")
+
+
 @trial("G11")
 async def a_machine_with_another_schedule_is_refused(t):
     site, host = t.site, t.draw.choice(t.site.hosts)
