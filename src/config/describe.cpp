@@ -8,6 +8,7 @@
 #include <set>
 
 #include "core/schedule/array_config.hpp"
+#include "core/schedule/link_rates.hpp"
 #include "core/schedule/plan.hpp"
 #include "core/schedule/stage.hpp"
 #include "core/schedule/tdma.hpp"
@@ -66,6 +67,28 @@ std::string hosts_text(const std::vector<HostConfig>& hosts, const PlacementStat
                         load.most_in_one_phase);
   }
   return text;
+}
+
+// The most that any machine of each kind needs, and any station. An array may have no gateway.
+std::vector<std::pair<std::string, double>> highest_rates(const Schedule& schedule) {
+  const LinkRates rates = link_rates_of(schedule);
+  const auto highest = [&](const auto& machines) {
+    double rate = 0;
+    for (const auto& machine : machines) rate = std::max(rate, rates.of(machine.ports));
+    return rate;
+  };
+  return {{"host", highest(schedule.config.hosts)},
+          {"plant", highest(schedule.config.plants)},
+          {"station", std::ranges::max(rates.stations)},
+          {"gateway", highest(schedule.config.gateways)}};
+}
+
+std::string rates_text(const Schedule& schedule) {
+  std::vector<std::string> rates;
+  for (const auto& [kind, rate] : highest_rates(schedule)) {
+    rates.push_back(fmt::format("{} {:.1f}", kind, rate));
+  }
+  return fmt::format("  Mbit/s that a link needs: {}\n", fmt::join(rates, ", "));
 }
 
 OrderedJson slots_json(const Timing& timing) {
@@ -174,7 +197,7 @@ std::string describe_stage(const Schedule& schedule) {
 
 std::string describe(const Schedule& schedule) {
   const PlacementStats stats = placement_stats_of(schedule);
-  return fmt::format("{}{}\n{}\n{}", summary_text(schedule, stats),
+  return fmt::format("{}{}{}\n{}\n{}", summary_text(schedule, stats), rates_text(schedule),
                      schedule.config.stage_in_progress ? "\n" + describe_stage(schedule) : "",
                      slots_text(schedule.config.timing), hosts_text(schedule.config.hosts, stats));
 }
@@ -199,6 +222,7 @@ std::string describe_in_json(const Schedule& schedule) {
                    {"slots", slots_json(timing)},
                    {"hosts", hosts_json(schedule.config.hosts, stats)},
                    {"gateways", OrderedJson::array()}};
+  for (const auto& [kind, rate] : highest_rates(schedule)) json["needed_mbit_s"][kind] = rate;
   for (const Address gateway : schedule.gateways) json["gateways"].push_back(to_string(gateway));
   for (const TurbineId turbine : schedule.config.turbines_in_service()) {
     json["units"].push_back(unit_json(schedule.units[turbine], turbine));

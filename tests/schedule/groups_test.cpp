@@ -5,6 +5,8 @@
 
 #include "config/config.hpp"
 #include "core/base/random.hpp"
+#include "core/schedule/link_budget.hpp"
+#include "core/schedule/link_rates.hpp"
 #include "core/schedule/plan.hpp"
 #include "core/schedule/stage.hpp"
 #include "schedule/refusal.hpp"
@@ -168,6 +170,35 @@ TEST(Groups, WhoseUnitsDifferAreUnsound) {
   schedule.stations[0].turbines = 9;
   schedule.stations.insert(schedule.stations.begin() + 1, {.first = 9, .turbines = 1});
   EXPECT_THAT(refusal_of([&] { verify(schedule); }), HasSubstr("group of turbine 5 has the wrong"));
+}
+
+TEST(LinkRates, AddUpTheBudgetsOfAMachinesLinks) {
+  const Schedule schedule = plan(grouped(100, 3, 50, 50));
+  const LinkBudget samples =
+      link_budget(schedule.config, 50, NodeId::turbine(0), NodeId::replica(0, 0));
+  const double mbit_s = 3 * (samples.bytes + 66.0 * samples.datagrams) * 8 * 100 / 1e6;
+  const LinkRates rates = link_rates_of(schedule);
+  EXPECT_THAT(rates.stations, Each(testing::DoubleNear(mbit_s, 0.1)));
+  EXPECT_NEAR(rates.of(schedule.config.plants[0].ports), 2 * mbit_s, 0.1);
+
+  const ArrayConfig spared = with_loopback_spares(schedule.config, 1);
+  const LinkRates with_learner = link_rates_of(plan(spared));
+  EXPECT_NEAR(with_learner.stations[0], mbit_s * 4 / 3, 0.1);
+  EXPECT_EQ(with_learner.of(spared.hosts[3].ports), with_learner.of(spared.hosts[0].ports));
+}
+
+TEST(LinkRates, ThatAreStatedTooLowAreRefused) {
+  for (const int size : {1, 50}) {
+    ArrayConfig config = grouped(100, 3, 50, static_cast<TurbineId>(size));
+    double needed = 0;
+    for (const auto& [ip, rate] : link_rates_of(plan(config)).machines) {
+      needed = std::max(needed, rate);
+    }
+    config.link_mbit_s = needed;
+    EXPECT_EQ(refusal_of([&] { plan(config); }), "");
+    config.link_mbit_s = needed - 0.1;
+    EXPECT_THAT(refusal_of([&] { plan(config); }), HasSubstr("give it a faster link"));
+  }
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <fstream>
+#include <set>
 
 #include "core/base/errors.hpp"
 #include "core/schedule/array_config.hpp"
@@ -37,6 +38,27 @@ TEST_F(Keyrings, AMachineGetsTheKeysOfItsOwnNodesOnly) {
     EXPECT_EQ(schedule.units[link.self.node.unit].replicas[link.self.node.index].host, 2);
   }
   EXPECT_THROW(read_keyring(file, {.hosts = {3}}, schedule), InputError);
+}
+
+TEST_F(Keyrings, AGroupHasOneSetOfLinksWhoseKeysNoGroupOfAnotherSizeShares) {
+  std::set<LinkKey> seen;
+  for (const int size : {1, 2, 4}) {
+    ArrayConfig config = loopback_config(4, 3);
+    config.turbines_per_station = 4;
+    config.turbines_per_controller = static_cast<TurbineId>(size);
+    const Schedule grouped = plan(config);
+    const Keyring keyring = keys.keyring_for(Share::entire(config).instances(grouped), grouped);
+    for (const LinkKeys& link : keyring.links) {
+      EXPECT_EQ(grouped.node_of(link.self), link.self);
+      ASSERT_NE(keyring.find(link.peer, link.self), nullptr);
+      EXPECT_EQ(keyring.find(link.peer, link.self)->key, link.key);
+      EXPECT_TRUE(link.peer < link.self || seen.insert(link.key).second);
+    }
+    for (const Peer& peer : peers_of(NodeId::turbine(3), grouped, keyring)) {
+      EXPECT_EQ(peer.id.unit, 4 - size);
+      EXPECT_TRUE(peer.group.serves(3));
+    }
+  }
 }
 
 TEST_F(Keyrings, AFileWithAnyByteChangedIsRefused) {

@@ -10,6 +10,7 @@
 #include "core/base/hash.hpp"
 #include "core/schedule/array_config.hpp"
 #include "core/schedule/distant_peers.hpp"
+#include "core/schedule/link_rates.hpp"
 #include "core/schedule/placement.hpp"
 #include "core/schedule/stage.hpp"
 
@@ -356,6 +357,7 @@ Schedule plan(const ArrayConfig& config) {
   schedule.timing_fingerprint = timing_fingerprint_of(config);
 
   verify(schedule);
+  require_fast_enough_links(schedule);
   return schedule;
 }
 
