@@ -103,6 +103,9 @@ enum class DiskFault : std::uint8_t { none, full, failing };
 // How a replica abuses its lane.
 enum class Babbling : std::uint8_t { none, floods, spins, scribbles };
 
+// What a controller does whenever it uses one of its replicas.
+enum class UnitBug : std::uint8_t { none, breaks_invariant, crashes, hangs };
+
 // The faults that a drill has set for one node, and what the node reports back.
 struct alignas(64) FaultControls {
   // A node applies these at its next wake after `changes` has been incremented.
@@ -124,6 +127,8 @@ struct alignas(64) FaultControls {
   // These take effect at once.
   std::atomic<SensorFault> sensor_fault;
   std::atomic<Babbling> babbling;
+  std::atomic<UnitBug> bug;
+  std::atomic<TurbineId> unit_with_bug;
   std::atomic<DiskFault> disk_fault;
   std::atomic<Duration> disk_delay;  // added to each sync
   // A replica that finds this set clears it, and stops itself with SIGSTOP between sealing its next

@@ -80,6 +80,12 @@ struct alignas(4096) Mailbox {
   std::array<std::byte, LaneSchedule::bytes_per_cycle> outbox;
   std::array<std::array<std::byte, inbox_room>, 2> inboxes;
   std::array<std::byte, released_room> released;
+
+  // The controller writes the first while it uses a replica. If it then crashes or hangs, the
+  // supervisor adds that to the second, which the next process starts without. Bit n is for the
+  // group's first unit plus n.
+  std::atomic<std::uint64_t> running_unit;
+  std::atomic<std::uint64_t> units_left_out;
 };
 
 // The replica's side of its mailbox.

@@ -4,6 +4,8 @@
 #include <functional>
 #include <utility>
 
+#include "core/base/containment.hpp"
+
 namespace tidal {
 
 // It lies outside the replica, whose memory may be what has failed.
@@ -21,6 +23,18 @@ struct Controller::Origin {
 };
 
 namespace {
+
+// A replica usually takes a hundredth of a slot, or a tenth with a library.
+constexpr Duration longest_usual_turn(const Timing& timing) { return timing.slot / 4; }
+constexpr std::uint8_t passes_to_forgive = 100;
+
+// A lane wakes a controller three times in a cycle. Together these spans reach the cycle's end.
+constexpr Duration longest_wake(const Timing& timing, int early_ends) {
+  return std::max(timing.slot, timing.cycle / 10) * (2 + early_ends);
+}
+
+// A bug may well strike again. The wait before each new replica doubles, up to this many times.
+constexpr std::uint8_t most_breaks = 10;
 
 ArrayTime latest_guess(std::span<const UnitStart> units, LocalTime now) {
   ArrayTime latest = ArrayTime::min();
@@ -59,11 +73,43 @@ void add_to_counts(BranchCounts& total, const BranchCounts& more) {
 
 // ---- Starting, and building a replica anew ----
 
+// Runs work that touches only this member's replica. If that breaks an invariant, this drops the
+// replica and returns false.
+bool Controller::use(Member& member, const auto& work) {
+  if (start_.watch == nullptr) {
+    work();
+    return true;
+  }
+  bool has_held = true;
+  try {
+    const Containment containment;
+    start_.watch->note_running(member.id.unit);
+    work();
+  } catch (const BrokenInvariant&) {
+    has_held = false;
+    drop(member);
+    const Duration longest_wait = timetable_.timing.cycle * (1 << most_breaks);
+    if (member.rebuild_at < woke_at_ - longest_wait) member.breaks = 0;
+    member.rebuild_at = woke_at_ + timetable_.timing.cycle * ((1 << member.breaks) - 1);
+    if (member.breaks < most_breaks) ++member.breaks;
+  }
+  start_.watch->note_running(std::nullopt);
+  return has_held;
+}
+
+void Controller::drop(Member& member) {
+  if (member.replica) add_to_counts(earlier_branches_, member.replica->branches());
+  if (!contains(found_corrupt_, member.id)) found_corrupt_.push_back(member.id);
+  member.replica.reset();
+  member.is_joining = true;
+}
+
 Controller::Controller(const ControllerStart& start, std::span<const UnitStart> units)
     : start_(start),
       self_(units.front().config.node()),
       timetable_(units.front().config.timetable),
       distant_peers_(distant_peers_of(units.front().config)),
+      woke_at_(start.now),
       clock_(units.front().config, start.now, latest_guess(units, start.now), ArrayTime{},
              start.sync),
       links_(links_start_of(start, units.front().config), units.front().config.peers) {
@@ -76,7 +122,7 @@ Controller::Controller(const ControllerStart& start, std::span<const UnitStart> 
     member.origin = std::make_shared<Origin>(Origin{.start = unit});
     if (unit.disk) member.origin->disk_checksum = Origin::checksum_of(*unit.disk);
     rebuild(member, start.now);
-    seal(member);
+    if (member.replica) seal(member);
   }
 }
 
@@ -88,17 +134,26 @@ Controller::Controller(const Controller& other)
       seat_clocks_(other.seat_clocks_),
       cycle_(other.cycle_),
       told_time_in_(other.told_time_in_),
+      woke_at_(other.woke_at_),
+      pass_cycle_(other.pass_cycle_),
+      early_ends_(other.early_ends_),
       early_time_frames_(other.early_time_frames_),
       clock_(other.clock_),
       links_(other.links_),
       has_new_saves_(other.has_new_saves_),
+      is_batch_closed_(other.is_batch_closed_),
       save_outcome_(other.save_outcome_),
       losing_records_(other.losing_records_),
       lane_load_(other.lane_load_),
       found_corrupt_(other.found_corrupt_),
       earlier_branches_(other.earlier_branches_) {
   for (const Member& theirs : other.members_) {
-    Member& member = members_.emplace_back(Member{.id = theirs.id, .is_saving = theirs.is_saving});
+    Member& member = members_.emplace_back(Member{.id = theirs.id,
+                                                  .is_saving = theirs.is_saving,
+                                                  .has_had_turn = theirs.has_had_turn,
+                                                  .slow_passes = theirs.slow_passes,
+                                                  .breaks = theirs.breaks,
+                                                  .rebuild_at = theirs.rebuild_at});
     member.origin = std::make_shared<Origin>(*theirs.origin);
     if (member.is_saving) saves_.push_back({member.id.unit, &member.origin->saving});
     if (!theirs.replica) continue;
@@ -119,21 +174,23 @@ void Controller::rebuild(Member& member, LocalTime now) {
          "the copy of a replica's saved state is corrupt");
   // The replica counts its own lives in the lower half.
   const std::uint64_t life = std::uint64_t{origin.rebuilds++} << 32U;
-  member.replica =
-      std::make_unique<Replica>(unit.config,
-                                ReplicaStart{.life = life,
-                                             .disk = unit.disk,
-                                             .now = now,
-                                             .laws = start_.laws,
-                                             .guard = start_.guard,
-                                             .hosted_laws = unit.hosted_laws,
-                                             .first_law = unit.first_law,
-                                             .disk_turn = start_.disk_turn,
-                                             .build = start_.build,
-                                             .holds_for_locks = start_.holds_for_locks},
-                                links_.endpoint());
-  member.is_awake = true;
-  take_note_of(member);
+  use(member, [&] {
+    member.replica =
+        std::make_unique<Replica>(unit.config,
+                                  ReplicaStart{.life = life,
+                                               .disk = unit.disk,
+                                               .now = now,
+                                               .laws = start_.laws,
+                                               .guard = start_.guard,
+                                               .hosted_laws = unit.hosted_laws,
+                                               .first_law = unit.first_law,
+                                               .disk_turn = start_.disk_turn,
+                                               .build = start_.build,
+                                               .holds_for_locks = start_.holds_for_locks},
+                                  links_.endpoint());
+    member.is_awake = true;
+    take_note_of(member);
+  });
 }
 
 Controller::Member* Controller::member_of(TurbineId unit) {
@@ -147,16 +204,13 @@ Controller::Member* Controller::member_of(TurbineId unit) {
 Replica* Controller::awaken(Member& member) {
   if (!member.replica || std::exchange(member.is_awake, true)) return member.replica.get();
   for (const Region region : member.sealed) prefetch_lines(region);
-  if (checksum_of(member.sealed) != member.checksum) {
-    add_to_counts(earlier_branches_, member.replica->branches());
-    found_corrupt_.push_back(member.id);
-    member.replica.reset();
-  }
+  if (checksum_of(member.sealed) != member.checksum) drop(member);
   return member.replica.get();
 }
 
 void Controller::take_note_of(Member& member) {
   const Replica& replica = *member.replica;
+  member.is_joining = !replica.is_assigned() || replica.is_catching_up();
   member.is_active = replica.is_active();
   member.hosts = replica.assignment().hosts;
   member.lead = replica.lead();
@@ -180,8 +234,10 @@ void Controller::receive(Bytes bytes, LocalTime arrived, SilentNetworks silent) 
     Member* member = member_of(row->unit);
     Replica* replica = member != nullptr ? awaken(*member) : nullptr;
     if (replica == nullptr) continue;
-    voters |= replica->receive(*row, arrival, silent, links_);
-    take_note_of(*member);
+    use(*member, [&] {
+      voters |= replica->receive(*row, arrival, silent, links_);
+      take_note_of(*member);
+    });
   }
   if (reads_clock_of(*frame, arrived)) clock_.observe(*frame, arrived);
   // A peer that voted in the last cycle was synchronized then, or it would have been silent.
@@ -208,14 +264,55 @@ std::optional<Datagram> Controller::transmit(LocalTime now) {
 
 // ---- One wake ----
 
+// The states of a whole pass are saved together, or the first wake's would always keep the disk
+// from the last's.
 Wake Controller::advance(LocalTime now) {
+  woke_at_ = now;
   const Moment moment = keep_time(now);
   if (const auto synced = std::exchange(save_outcome_, std::nullopt)) finish_saves(*synced);
-  const bool may_save = saves_.empty();
-  for (Member& member : members_) serve(member, moment, may_save);
-  has_new_saves_ |= may_save && !saves_.empty();
+  const bool was_pass_overtaken = std::exchange(pass_cycle_, cycle_) != cycle_ && early_ends_ > 0;
+  if (early_ends_ == 0 || was_pass_overtaken) {
+    for (Member& member : members_) member.has_had_turn = false;
+    early_ends_ = 0;
+  }
+  const bool is_complete = serve_in_order(moment);
+  early_ends_ = is_complete ? 0 : early_ends_ + 1;
+  if ((is_complete || was_pass_overtaken) && !saves_.empty()) {
+    has_new_saves_ |= !std::exchange(is_batch_closed_, true);
+  }
   send_time(moment);
-  return next_wake(moment);
+  if (is_complete) return next_wake(moment);
+  for (Member& member : members_) {
+    if (member.replica && member.is_awake) seal(member);
+  }
+  return {now};
+}
+
+Controller::Precedence Controller::Member::precedence() const {
+  if (is_joining) return Precedence::joining;
+  return slow_passes > 0 ? Precedence::slow : Precedence::voting;
+}
+
+// Returns whether every member has had its turn.
+bool Controller::serve_in_order(const Moment& moment) {
+  const Timing& timing = timetable_.timing;
+  const bool is_timed = start_.watch != nullptr && members_.size() > 1;
+  const LocalTime deadline = moment.now + longest_wake(timing, early_ends_);
+  LocalTime now = moment.now;
+  for (const Precedence turn : {Precedence::voting, Precedence::slow, Precedence::joining}) {
+    for (Member& member : members_) {
+      if (member.has_had_turn || member.precedence() > turn) continue;
+      if (now >= deadline) return false;
+      member.has_had_turn = true;
+      serve(member, moment);
+      if (!is_timed) continue;
+      const LocalTime began = std::exchange(now, start_.watch->now());
+      if (member.slow_passes > 0) --member.slow_passes;
+      if (turn != Precedence::joining && now - began > longest_usual_turn(timing))
+        member.slow_passes = passes_to_forgive;
+    }
+  }
+  return true;
 }
 
 // Corrects the clock once a cycle. That of a host which has only ever offered itself stays cold.
@@ -241,33 +338,43 @@ void Controller::finish_saves(bool synced) {
       member.origin->start.disk = member.origin->saving;
       member.origin->disk_checksum = member.origin->saving_checksum;
     }
-    if (Replica* replica = awaken(member)) replica->save_finished(synced);
+    if (Replica* replica = awaken(member)) use(member, [&] { replica->save_finished(synced); });
   }
+  is_batch_closed_ = false;
   saves_.clear();
   saved_from_.clear();
 }
 
 // A replica is built anew only once its last save has ended. That save may yet be answered for, so
 // the next replica must begin with it.
-void Controller::serve(Member& member, const Moment& moment, bool may_save) {
-  if (awaken(member) == nullptr) {
-    if (member.is_saving) return;
+void Controller::serve(Member& member, const Moment& moment) {
+  if (awaken(member) == nullptr && !member.is_saving && moment.now >= member.rebuild_at) {
     rebuild(member, moment.now);
   }
+  if (!member.replica) return;
   Replica& replica = *member.replica;
-  replica.set_losing_records(losing_records_);
-  replica.set_lane_load(lane_load_);
-  replica.advance(moment);
-  if (const DiskState* state = may_save ? replica.next_save() : nullptr) {
-    member.is_saving = true;
+  const DiskState* state = nullptr;
+  const bool has_advanced = use(member, [&] {
+    replica.set_losing_records(losing_records_);
+    replica.set_lane_load(lane_load_);
+    replica.advance(moment);
+    state = is_batch_closed_ || member.is_saving ? nullptr : replica.next_save();
+    if (state == nullptr) return;
     member.origin->saving = *state;
     member.origin->saving_checksum = Origin::checksum_of(*state);
+    replica.answer_with_save();
+  });
+  if (!has_advanced) return;
+  // From here on the state is saved whatever happens, since answers that rest on it may be posted.
+  if (state != nullptr) {
+    member.is_saving = true;
     saves_.push_back({member.id.unit, &member.origin->saving});
     saved_from_.push_back(member.origin);
-    replica.answer_with_save();
   }
-  replica.post(links_, moment);
-  seal(member);
+  use(member, [&] {
+    replica.post(links_, moment);
+    seal(member);
+  });
 }
 
 std::span<const UnitSave> Controller::take_saves() {
@@ -321,16 +428,14 @@ void Controller::relink(std::span<const NodeConfig> units) {
     if (member == nullptr) continue;
     member->origin->start.config = config;
     if (awaken(*member) == nullptr) continue;
-    member->replica->relink(config);
-    seal(*member);
+    if (use(*member, [&] { member->replica->relink(config); })) seal(*member);
   }
 }
 
 void Controller::on_laws_changed(TurbineId unit) {
   Member* member = member_of(unit);
   if (member == nullptr || awaken(*member) == nullptr) return;
-  member->replica->on_laws_changed();
-  seal(*member);
+  if (use(*member, [&] { member->replica->on_laws_changed(); })) seal(*member);
 }
 
 // ---- What shells ask ----

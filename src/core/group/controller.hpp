@@ -1,9 +1,15 @@
 // A group's node on one host: its links, its clock, and one replica of each of the group's units.
-// It wakes once in a cycle, and serves the replicas in their order. Each replica has its own log,
-// leader, membership and stop, and they share nothing but the links, the clock and the disk's sync.
+// It wakes once in a cycle, and serves the replicas in turn. Each replica has its own log, leader,
+// membership and stop, and they share nothing but the links, the clock, the disk's sync and the
+// CPU.
 //
-// A replica whose memory has changed between two wakes is built anew from what it last saved, while
-// the others go on. The rest of the node is covered by `checksum`, which the shell checks.
+// A replica whose memory has changed between two wakes, or that breaks an invariant, is built anew
+// from what it last saved, while the others go on. The rest of the node is covered by `checksum`,
+// which the shell checks.
+//
+// Votes go first. Replicas that have lately been slow come after the others, and those that are
+// still joining come last. A wake that runs long ends early, so that the votes so far can leave,
+// and asks to go on at once. See journal/containment-in-a-group.md.
 #pragma once
 
 #include <memory>
@@ -12,6 +18,7 @@
 #include <vector>
 
 #include "core/group/seat_clocks.hpp"
+#include "core/group/unit_watch.hpp"
 #include "core/link/node_links.hpp"
 #include "core/unit/replica.hpp"
 
@@ -26,6 +33,9 @@ struct ControllerStart {
   std::uint8_t disk_turn = 0;  // see Replica::awaits_disk_turn
   Build build;
   bool holds_for_locks = true;  // see core/unit/seal.hpp. False only in a rig that has no gateway
+  // It outlives the controller. Without one, wakes are not timed and a broken invariant aborts,
+  // which is what a simulation wants.
+  UnitWatch* watch = nullptr;
 };
 
 struct UnitStart {
@@ -68,7 +78,7 @@ class Controller {
   // on another thread and syncs once. They stay valid and unchanged until it calls `save_finished`,
   // which can wait for a wake, and until then it is given no others. Frames of this wake that are
   // marked `after_save` are to be sent, in their order, as soon as that sync has succeeded, and
-  // never otherwise.
+  // never otherwise. Those of a wake that ended early wait for the states of a following one.
   std::span<const UnitSave> take_saves();
   void save_finished(bool synced) { save_outcome_ = synced; }
 
@@ -98,28 +108,40 @@ class Controller {
  private:
   struct Origin;  // what a replica is built from
 
+  enum class Precedence : std::uint8_t { voting, slow, joining };
+
   struct Member {
     NodeId id;
     bool is_awake = true;  // its checksum has been checked since it was last taken
     bool is_saving = false;
-    bool is_active = false;  // assigned or learning. These three are as of its last use
+    bool has_had_turn = false;     // in this pass over the members
+    std::uint8_t slow_passes = 0;  // for which it is still to go after the others
+    std::uint8_t breaks = 0;       // of invariants, lately
+    LocalTime rebuild_at = LocalTime::min();
+    bool is_joining = true;  // these four are as of its last use
+    bool is_active = false;  // assigned or learning
     UnitHosts hosts{};
     Duration lead{};
     Hash checksum{};
     Regions sealed{};
     std::unique_ptr<Replica> replica{};
     std::shared_ptr<Origin> origin{};
+
+    [[nodiscard]] Precedence precedence() const;
   };
 
   Member* member_of(TurbineId unit);
   Replica* awaken(Member& member);
+  bool use(Member& member, const auto& work);
+  void drop(Member& member);
   void rebuild(Member& member, LocalTime now);
   static void take_note_of(Member& member);
   static void seal(Member& member);
   bool reads_clock_of(const Delivery& frame, LocalTime arrived);
   Moment keep_time(LocalTime now);
   void finish_saves(bool synced);
-  void serve(Member& member, const Moment& moment, bool may_save);
+  bool serve_in_order(const Moment& moment);
+  void serve(Member& member, const Moment& moment);
   void send_time(const Moment& moment);
   [[nodiscard]] bool is_idle() const;
   [[nodiscard]] Wake next_wake(const Moment& moment) const;
@@ -132,6 +154,9 @@ class Controller {
   SeatClocks seat_clocks_;
   Cycle cycle_;
   Cycle told_time_in_;
+  LocalTime woke_at_;
+  Cycle pass_cycle_;           // of the pass over the members that is under way
+  int early_ends_ = 0;         // of wakes, in that pass
   int early_time_frames_ = 3;  // still to send. The first are answered only with challenges
   ArrayClock clock_;
 
@@ -140,6 +165,7 @@ class Controller {
   std::vector<UnitSave> saves_;                      // that the shell is to write, or is writing
   std::vector<std::shared_ptr<Origin>> saved_from_;  // keeps those alive if their unit is retired
   bool has_new_saves_ = false;
+  bool is_batch_closed_ = false;  // so it takes no further state
   std::optional<bool> save_outcome_;
   bool losing_records_ = false;
   LaneLoad lane_load_;

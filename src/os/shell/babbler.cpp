@@ -1,6 +1,7 @@
 #include "os/shell/babbler.hpp"
 
 #include <algorithm>
+#include <csignal>
 
 #include "os/clocks.hpp"
 
@@ -24,6 +25,14 @@ void babble(const FaultControls& controls, Mailbox& mailbox, ReplicaEnd& own_end
          std::as_writable_bytes(std::span{&mailbox, 1}).first(offsetof(Mailbox, outbox) + 4)) {
       if (random.chance(0.1)) byte = static_cast<std::byte>(random.next());
     }
+  }
+}
+
+void strike(const FaultControls& controls, TurbineId unit) {
+  if (unit != controls.unit_with_bug) return;
+  ensure(controls.bug != UnitBug::breaks_invariant, "a drill has planted a bug");
+  if (controls.bug == UnitBug::crashes) (void)std::raise(SIGSEGV);
+  while (controls.bug == UnitBug::hangs) {
   }
 }
 

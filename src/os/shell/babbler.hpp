@@ -10,4 +10,7 @@ namespace tidal::os {
 // Call at the end of a wake, instead of answering.
 void babble(const FaultControls& controls, Mailbox& mailbox, ReplicaEnd& own_end);
 
+// Call as a replica is used. Does what the drill's UnitBug says, if this is its unit.
+void strike(const FaultControls& controls, TurbineId unit);
+
 }  // namespace tidal::os

@@ -40,8 +40,13 @@ Libraries libraries_for(const ControllerArgs& args) {
   return libraries;
 }
 
+std::uint64_t bit_of(TurbineId unit, const Group& group) {
+  return std::uint64_t{1} << (unit - group.first);
+}
+
+// Leaves out the units in which an earlier process has crashed, unless that would leave none.
 std::vector<UnitStart> unit_starts(const ControllerArgs& args, const GroupStore& store,
-                                   const Libraries& libraries) {
+                                   const Libraries& libraries, std::uint64_t left_out) {
   store.require_loaded(args.data_folder);
   store.keep_copy_if_foreign(std::filesystem::path{args.data_folder} / store_file_name);
   std::vector<UnitStart> units;
@@ -49,8 +54,34 @@ std::vector<UnitStart> unit_starts(const ControllerArgs& args, const GroupStore&
     const TurbineId unit = config.self.unit;
     units.push_back({config, store.found(unit), libraries.at(unit).laws(), args.first_law});
   }
+  const auto is_left_out = [left_out](const UnitStart& unit) {
+    return (left_out & bit_of(unit.config.self.unit, unit.config.group)) != 0;
+  };
+  if (!std::ranges::all_of(units, is_left_out)) std::erase_if(units, is_left_out);
   return units;
 }
+
+// Shows the supervisor which unit is running.
+class MailboxWatch final : public UnitWatch {
+ public:
+  MailboxWatch(Mailbox& mailbox, const Group& group, const NodeShell& shell)
+      : mailbox_(mailbox), group_(group), shell_(shell) {}
+
+  void note_running(std::optional<TurbineId> unit) override {
+    if (group_.size > 1) {
+      mailbox_.running_unit.store(unit ? bit_of(*unit, group_) : 0, std::memory_order_relaxed);
+    }
+    FaultControls* controls = shell_.controls();
+    if (controls != nullptr && unit && controls->bug != UnitBug::none) strike(*controls, *unit);
+  }
+
+  LocalTime now() override { return shell_.now(); }
+
+ private:
+  Mailbox& mailbox_;
+  Group group_;
+  const NodeShell& shell_;
+};
 
 // A controller with its shell and its store, started from what is on its disk.
 class HostedController {
@@ -67,14 +98,16 @@ class HostedController {
         file_(std::filesystem::path{args.data_folder} / store_file_name,
               GroupStore::file_bytes(group_), shell_.controls()),
         store_(file_, group_, args.site_id, these_formats(shell_.controls())),
+        watch_(memory_, group_, shell_),
         controller_({.incarnation = shell_.first_incarnation(),
                      .now = shell_.now(),
                      .laws = installed_laws(),
                      .guard = LawGuard::call,
                      .sync = args.node.sync,
                      .disk_turn = args.disk_turn,
-                     .build = controller_build(shell_.controls())},
-                    unit_starts(args, store_, libraries)),
+                     .build = controller_build(shell_.controls()),
+                     .watch = &watch_},
+                    unit_starts(args, store_, libraries, memory_.units_left_out)),
         save_thread_(store_, mailbox_, cores),
         flips_seen_(shell_.controls() != nullptr ? shell_.controls()->flips.load() : 0) {}
 
@@ -144,7 +177,8 @@ class HostedController {
     shell_.add(call.counts);
     controller_.set_lane_load(call.load);
     shell_.prepare(controller_);
-    while (const auto each = mailbox_.next_frame()) shell_.deliver(controller_, each->frame, each->at);
+    while (const auto each = mailbox_.next_frame())
+      shell_.deliver(controller_, each->frame, each->at);
     // After a pause, the frames that came meanwhile are in the other inbox. Read them before
     // acting.
     is_behind_ = !is_behind_ && call.age(true_now()) > cycle_;
@@ -155,7 +189,8 @@ class HostedController {
     const std::span<const UnitSave> batch = controller_.take_saves();
     shell_.transmit(controller_, std::bind_front(&ReplicaEnd::post, &mailbox_));
     if (!batch.empty()) save_thread_.save(batch);
-    // Cold clocks do not agree yet. Their controllers must still wake together, or nothing would pack.
+    // Cold clocks do not agree yet. Their controllers must still wake together, or nothing would
+    // pack.
     if (is_cold_) is_cold_ = controller_.clock().state(shell_.now()) == ClockState::cold;
     if (is_cold_ && controller_.is_assigned()) return {rounded_up(next.at, cycle_ / 2)};
     return next;
@@ -183,7 +218,7 @@ class HostedController {
     Cycle assigned_since = controls.assigned_since;
     controller_.for_each_replica([&](TurbineId unit, const Replica& replica) {
       ++units;
-      if (replica.is_leading()) units_led |= std::uint64_t{1} << (unit - group_.first);
+      if (replica.is_leading()) units_led |= bit_of(unit, group_);
       if (!replica.is_assigned()) return;
       assigned_since = std::max(assigned_since, replica.assignment().since);
     });
@@ -192,7 +227,8 @@ class HostedController {
     controls.assigned_since = assigned_since;
     const std::uint32_t flips = controls.flips;
     if (std::exchange(flips_seen_, flips) == flips) return;
-    controller_.flip_state_bit(controls.flipped_unit, controls.flipped_bit, controls.flips_anywhere);
+    controller_.flip_state_bit(controls.flipped_unit, controls.flipped_bit,
+                               controls.flips_anywhere);
   }
 
   Regions sealed_;
@@ -207,6 +243,7 @@ class HostedController {
   NodeShell shell_;
   DiskFile file_;
   GroupStore store_;
+  MailboxWatch watch_;
   Controller controller_;
   SaveThread save_thread_;  // which ends first, since it reads the controller's states
   bool is_cold_ = true;

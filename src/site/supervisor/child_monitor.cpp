@@ -45,6 +45,12 @@ std::string await_exit(pid_t pid) {
                                    : fmt::format("died of signal {}", end.si_status);
 }
 
+bool is_crash(std::string_view end) {
+  return std::ranges::any_of(
+      std::array{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGABRT, SIGXCPU},
+      [end](int number) { return end == fmt::format("died of signal {}", number); });
+}
+
 }  // namespace
 
 ChildMonitor::ChildMonitor(os::SpawnOptions options, std::vector<os::Core> cores,
@@ -78,6 +84,7 @@ void ChildMonitor::kill_as_hung() {
   {
     const std::scoped_lock lock{mutex_};
     if (!rules_.restart_dead || is_paused_ || !pid_) return;
+    has_hung_ = true;
     send(*pid_, SIGKILL);
   }
   os::warn(fmt::format("{} has hung", options_.title));
@@ -192,9 +199,11 @@ std::string ChildMonitor::run_once(std::unique_lock<std::mutex>& lock) {
   has_failed_ = end != "exited with status 0" && end != fmt::format("died of signal {}", SIGTERM);
   pid_.reset();
   if (rules_.shared_pid != nullptr) *rules_.shared_pid = 0;
+  const bool is_own_fault = std::exchange(has_hung_, false) || is_crash(end);
   changed_.notify_all();
   lock.unlock();
   ::waitpid(*pid, nullptr, 0);
+  if (rules_.after_each_end) rules_.after_each_end(is_own_fault);
   lock.lock();
   return end;
 }

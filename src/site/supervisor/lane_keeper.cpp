@@ -4,7 +4,8 @@
 
 namespace tidal {
 
-LaneKeeper::ReplicaWindows LaneKeeper::add(Instance replica, std::size_t units, Address lane, const CorePlan& cores) {
+LaneKeeper::ReplicaWindows LaneKeeper::add(Instance replica, std::size_t units, Address lane,
+                                           const CorePlan& cores) {
   if (!statuses_.contains(lane)) {
     const auto [window, memory] = allocate(sizeof(os::LaneStatus));
     const os::LaneStatus& status = os::LaneStatus::in(memory);
@@ -17,6 +18,7 @@ LaneKeeper::ReplicaWindows LaneKeeper::add(Instance replica, std::size_t units, 
     hangs_.watch_lane(controller, lane, status, pid_of(controller));
   }
   const auto [window, memory] = allocate(sizeof(os::Mailbox));
+  mailboxes_[window.offset] = &os::Mailbox::in(memory);
   guardian_.watch_replica(lane, replica, os::Mailbox::in(memory), pid_of(replica), units);
   hangs_.watch_replica(replica, os::Mailbox::in(memory), pid_of(replica));
   return {window, statuses_.at(lane)};

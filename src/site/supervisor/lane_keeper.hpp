@@ -31,6 +31,11 @@ class LaneKeeper {
   // Where the monitor of a replica or of a communication controller is to put its pid.
   SharedPid& pid_of(Instance process) { return pids_[process]; }
 
+  // Of a controller that has been added.
+  [[nodiscard]] os::Mailbox& mailbox_at(os::MemoryWindow window) const {
+    return *mailboxes_.at(window.offset);
+  }
+
   void finish() {
     guardian_.finish();
     hangs_.finish();
@@ -47,6 +52,7 @@ class LaneKeeper {
   std::size_t used_bytes_ = 0;
   std::deque<os::Mapping> mappings_;
   std::map<Address, os::MemoryWindow> statuses_;
+  std::map<std::size_t, os::Mailbox*> mailboxes_;  // by offset
   std::map<Instance, SharedPid> pids_;
   LaneGuardian guardian_;
   HangWatch hangs_;

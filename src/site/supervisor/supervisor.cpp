@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <csignal>
 
 #include "core/schedule/array_config.hpp"
@@ -89,8 +90,7 @@ bool has_units(NodeId node, const Schedule& schedule) {
 // A reload keeps a spare's replicas, because only its monitor decides about them.
 bool stays(const ProcessSpec& spec, const LaunchPlan& next) {
   const auto [node, host] = spec.nodes.front();
-  return node.is_replica() && next.schedule.is_spare(host) &&
-         has_units(node, next.schedule);
+  return node.is_replica() && next.schedule.is_spare(host) && has_units(node, next.schedule);
 }
 
 void require_same_address(Instance node, const Schedule& now, const Schedule& next) {
@@ -127,6 +127,21 @@ std::function<void()> migration_of(const ProcessSpec& spec, const LaunchPlan& la
     } catch (const InputError& error) {
       os::warn(error.what());
     }
+  };
+}
+
+// What crashed one replica may well crash the next, and those on the other two hosts. So the unit
+// is not tried again by itself, since each try would cost its whole group a controller.
+std::function<void(bool)> containment_of(const ProcessSpec& spec, os::Mailbox& mailbox) {
+  mailbox.units_left_out = 0;
+  return [&mailbox, title = spec.title, first = spec.first().unit](bool is_own_fault) {
+    const std::uint64_t running = mailbox.running_unit.exchange(0);
+    if (!is_own_fault || !std::has_single_bit(running)) return;
+    mailbox.units_left_out |= running;
+    os::warn(
+        fmt::format("{} failed while it served turbine {}, and goes on without that turbine until "
+                    "this machine's service is restarted",
+                    title, first + std::countr_zero(running)));
   };
 }
 
@@ -203,7 +218,10 @@ struct Supervisor::SupervisorState {
       options.lanes = lanes.descriptor();
       rules.shared_pid = &lanes.pid_of(first);
     }
-    if (first.node.is_replica()) options.libraries = library_server_of(first.host).socket();
+    if (first.node.is_replica()) {
+      options.libraries = library_server_of(first.host).socket();
+      rules.after_each_end = containment_of(spec, lanes.mailbox_at(resources_of(first).mailbox));
+    }
     process->child.emplace(std::move(options), ordinary_cores, std::move(rules),
                            is_lanes(first) ? lanes_start_limiter : start_limiter);
     table.insert(process);
