@@ -125,7 +125,7 @@ struct alignas(64) FaultControls {
   std::atomic<bool> next_build;
 
   // These take effect at once.
-  std::atomic<SensorFault> sensor_fault;
+  std::array<std::atomic<SensorFault>, limits::units_per_group> sensor_faults;  // as `units_led`
   std::atomic<Babbling> babbling;
   std::atomic<UnitBug> bug;
   std::atomic<TurbineId> unit_with_bug;
