@@ -99,7 +99,7 @@ bool Controller::use(Member& member, const auto& work) {
 
 void Controller::drop(Member& member) {
   if (member.replica) add_to_counts(earlier_branches_, member.replica->branches());
-  if (!contains(found_corrupt_, member.id)) found_corrupt_.push_back(member.id);
+  if (std::ranges::count(found_corrupt_, member.id) == 0) found_corrupt_.push_back(member.id);
   member.replica.reset();
   member.is_joining = true;
 }
