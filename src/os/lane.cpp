@@ -105,10 +105,10 @@ bool Lane::wake_batch(TrueTime now) {
   constexpr Duration usual_wake = 50us;
   if (!batch.empty()) {
     TrueTime due = status_.deadline.due;
-    for (const auto& each : batch) due += usual_wake * static_cast<int>(each.weight);
+    for (const auto& each : batch) due += usual_wake * schedule_.weight_of(each.place);
     status_.deadline.due.store(due, std::memory_order_relaxed);
   }
-  for (const auto [place, since, weight] : batch) {
+  for (const auto [place, since] : batch) {
     auto& replica = replicas_.at(place);
     if (!replica) continue;
     replica->rung_at = now;

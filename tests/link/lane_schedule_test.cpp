@@ -247,6 +247,44 @@ TEST(LanesOnOneCore, ShedTheHighestTurbinesOfAllOfThem) {
   EXPECT_THAT(std::vector(wakes.end() - 50, wakes.end()), testing::Each(testing::Le(2)));
 }
 
+// Each group has a lane, and its station's samples come in three frames. The core has time for six.
+TEST(LanesOnOneCore, ShedWholeGroupsFromTheHighest) {
+  constexpr std::size_t count = 8;
+  constexpr std::size_t units = 50;
+  LocalTime now = at(0ms);
+  std::vector<LaneSchedule> lanes(count, LaneSchedule{timing, now});
+  const auto put_to_sleep = [&](LaneSchedule& lane) {
+    const LocalTime next = now + timing.cycle - now.time_since_epoch() % timing.cycle;
+    lane.note_asleep(0, next, next + 8ms, now);
+  };
+  for (std::size_t each = 0; each < count; ++each) {
+    lanes[each].add(0, static_cast<TurbineId>(each * units), now, units);
+    put_to_sleep(lanes[each]);
+  }
+  std::vector<int> wakes(count);
+  std::vector<LocalTime> next_samples(count, now + timing.cycle);
+  for (std::size_t turn = 0; now < at(2s); ++turn, now += 2us) {
+    LaneSchedule& lane = lanes[turn % count];
+    for (LocalTime& sent = next_samples[turn % count]; sent <= now; sent += timing.cycle) {
+      for (const Duration later : {0us, 1us, 2us}) lane.note_sample(0, sent + later);
+    }
+    auto elsewhere = LaneSchedule::Rank::none;
+    for (const LaneSchedule& other : lanes) {
+      if (&other != &lane) elsewhere = std::min(elsewhere, other.first_waiting());
+    }
+    if (!lane.next_batch(now, elsewhere).empty()) {
+      now += 1500us;
+      ++wakes[turn % count];
+      put_to_sleep(lane);
+    }
+    lane.plan_sleep(now, lane.next_due(now));
+  }
+  EXPECT_THAT(std::vector(wakes.begin(), wakes.begin() + 5), testing::Each(testing::Ge(195)));
+  EXPECT_LE(wakes.back(), 10);
+  EXPECT_EQ(lanes.front().load().shed_units, 0);
+  EXPECT_EQ(lanes.back().load().shed_units, units);
+}
+
 // The first lane has more than the core can do. The second keeps up, but its replicas are due just
 // when the first rests.
 TEST(LanesOnOneCore, LeaveATwentiethOfItIdleThoughOnlyOneIsBehind) {

@@ -97,7 +97,7 @@ TEST(AGroupsStore, LosesNothingSavedToKillsFailedSyncsAndPowerCuts) {
     if (!is_killed) continue;
     if (random.chance(0.5)) file.cut_power(random);
     store.emplace(file, group);
-    for (const auto [unit, least] : saved) ASSERT_GE(number_in(*store, unit), least) << number;
+    for (const auto& [unit, least] : saved) ASSERT_GE(number_in(*store, unit), least) << number;
   }
   EXPECT_EQ(saved.size(), group.size);
 }

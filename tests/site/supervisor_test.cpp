@@ -10,6 +10,7 @@
 
 #include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
+#include "os/group_store.hpp"
 #include "os/realtime.hpp"
 #include "os/scratch_folder.hpp"
 #include "site/supervisor/child_monitor.hpp"
@@ -105,6 +106,33 @@ TEST(APlantsFolder, IsRefusedAndLeftInPlaceIfItIsAnotherSites) {
   EXPECT_THROW(start(8), InputError);
   start(7);
   EXPECT_TRUE(exists(data / "plant-0" / "store"));
+}
+
+TEST(AHost, RefusesADiskThatWasSavedWithOtherGroupsWhicheverFolderItIsIn) {
+  const auto launch_with = [](TurbineId size, const std::filesystem::path& data) {
+    ArrayConfig config = loopback_config(12, 3);
+    config.turbines_per_station = 12;
+    config.turbines_per_controller = size;
+    return LaunchPlan{.schedule = plan(config), .share = {.hosts = {0}}, .data = data};
+  };
+  for (const TurbineId saved : {1, 4, 6}) {
+    const ScratchFolder data;
+    const LaunchPlan before = launch_with(saved, data.path());
+    initialize_data_folder(before);
+    const ProcessSpec last = planned_processes(before).back();
+    const Group& group = before.schedule.units[last.first().unit].group;
+    os::DiskFile file{last.data_folder / os::store_file_name, os::GroupStore::file_bytes(group)};
+    os::GroupStore store{file, group};
+    ASSERT_TRUE(store.write(last.units.back(), {}) && store.sync());
+    for (const TurbineId size : {1, 4, 6}) {
+      const LaunchPlan after = launch_with(size, data.path());
+      if (size == saved) {
+        EXPECT_NO_THROW(require_same_groups(after));
+      } else {
+        EXPECT_THROW(require_same_groups(after), InputError) << saved << " as " << size;
+      }
+    }
+  }
 }
 
 TEST(ASpare, TakesItsOwnDiskWithOrWithoutItsMarkerButNoOtherMachines) {

@@ -104,12 +104,12 @@ LaneSchedule::WakeBatch LaneSchedule::next_batch(LocalTime now, Rank elsewhere) 
       break;
     }
     if (&replica == keeps_turn) next_turn_for_behind_ = now + timing_.cycle - timing_.slot;
-    batch.push_back({place, replica.due(), wake_weight(replica.units)});
+    batch.push_back({place, replica.due()});
     ring(replica, now);
   }
   batch_began_ = now;
   untimed_wakes_ = 0;
-  for (const DueReplica& each : batch) untimed_wakes_ += static_cast<std::int64_t>(each.weight);
+  for (const DueReplica& each : batch) untimed_wakes_ += weight_of(each.place);
   std::size_t shed = 0;
   for (const Place each : by_unit_) {
     if (replicas_.at(each).is_due(now - timing_.cycle)) shed += replicas_.at(each).units;

@@ -71,7 +71,6 @@ class LaneSchedule {
   struct DueReplica {
     Place place = 0;
     LocalTime since;
-    std::size_t weight = 1;  // see wake_weight
   };
   // The lower goes first.
   enum class Rank : std::uint32_t { none = UINT32_MAX };
@@ -89,6 +88,9 @@ class LaneSchedule {
   // `at` and `latest` are as in a Wake (core/clock/node.hpp), and may have any value.
   void note_asleep(Place place, LocalTime at, LocalTime latest, LocalTime now);
   [[nodiscard]] bool is_awake(Place place) const { return replicas_.at(place).is_awake; }
+  [[nodiscard]] int weight_of(Place place) const {
+    return static_cast<int>(wake_weight(replicas_.at(place).units));
+  }
   [[nodiscard]] bool may_be_due(Place place, LocalTime now) const {
     return replicas_.at(place).at <= now;
   }
