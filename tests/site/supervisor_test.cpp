@@ -109,13 +109,14 @@ TEST(APlantsFolder, IsRefusedAndLeftInPlaceIfItIsAnotherSites) {
 }
 
 TEST(AHost, RefusesADiskThatWasSavedWithOtherGroupsWhicheverFolderItIsIn) {
+  constexpr std::array<TurbineId, 3> sizes{1, 4, 6};
   const auto launch_with = [](TurbineId size, const std::filesystem::path& data) {
     ArrayConfig config = loopback_config(12, 3);
     config.turbines_per_station = 12;
     config.turbines_per_controller = size;
     return LaunchPlan{.schedule = plan(config), .share = {.hosts = {0}}, .data = data};
   };
-  for (const TurbineId saved : {1, 4, 6}) {
+  for (const TurbineId saved : sizes) {
     const ScratchFolder data;
     const LaunchPlan before = launch_with(saved, data.path());
     initialize_data_folder(before);
@@ -124,7 +125,7 @@ TEST(AHost, RefusesADiskThatWasSavedWithOtherGroupsWhicheverFolderItIsIn) {
     os::DiskFile file{last.data_folder / os::store_file_name, os::GroupStore::file_bytes(group)};
     os::GroupStore store{file, group};
     ASSERT_TRUE(store.write(last.units.back(), {}) && store.sync());
-    for (const TurbineId size : {1, 4, 6}) {
+    for (const TurbineId size : sizes) {
       const LaunchPlan after = launch_with(size, data.path());
       if (size == saved) {
         EXPECT_NO_THROW(require_same_groups(after));
