@@ -115,6 +115,14 @@ inline replay(c) {
 #define source(c) obeyed[c]
 #endif
 
+/* A replica forgets when its process restarts, and when it alone is built anew. No entry so far
+ * names its next incarnation, because that is derived from a count of lives which outlasts it. */
+#ifdef WITHOUT_NEW_LIFE
+#define first_naming born[r]
+#else
+#define first_naming (now + 1)
+#endif
+
 #define STEP(c)     :: d_step { c > 1 && c <= now && follows(c) -> step(c) }
 #define TRANSFER(c) :: d_step { c <= now && source(c) && is_ahead(source(c)) -> state[r] = source(c); check_reports() }
 #define REPLAY(c)   :: d_step { replays < REPLAYS && c < cycle_of(state[r]) && obeyed[c] -> replay(c) }
@@ -127,7 +135,7 @@ end:
   EACH(STEP)
   EACH(TRANSFER)
   EACH(REPLAY)
-  :: d_step { restarts < RESTARTS -> restarts++; state[r] = 0; had_stop[r] = false; born[r] = now + 1 }
+  :: d_step { restarts < RESTARTS -> restarts++; state[r] = 0; had_stop[r] = false; born[r] = first_naming }
   :: d_step { flips < FLIPS && state[r] -> flips++; state[r] = state[r] | CORRUPT }
   od
 }
