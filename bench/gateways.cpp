@@ -8,6 +8,8 @@
 #include <nlohmann/json.hpp>
 
 #include "client/client.hpp"
+#include "core/link/node_links.hpp"
+#include "core/link/unit_links.hpp"
 #include "core/schedule/plan.hpp"
 #include "core/unit/setpoint_state.hpp"
 #include "lab/drill/resource_meter.hpp"
@@ -36,8 +38,9 @@ class StandInReplicas {
         const std::vector<Peer> peers = peers_of(self, schedule, keyring);
         StandInLane& lane = lanes_.try_emplace(address.first, address).first->second;
         lane.port.links().relink(self.node, peers);
+        const LinksStart start{self.node, Incarnation{1}, schedule.timing_fingerprint, schedule.config.timing.cycle};
         lane.replicas.try_emplace(
-            self.node, StandIn{{self.node, Incarnation{1}, schedule.timing_fingerprint, peers}});
+            self.node, StandIn{{start, peers}, {self.node, turbine, start.incarnation, peers}});
       }
     }
     thread_ = std::jthread{std::bind_front(&StandInReplicas::run, this)};
@@ -51,7 +54,8 @@ class StandInReplicas {
 
  private:
   struct StandIn {
-    Endpoint endpoint;
+    NodeLinks node;
+    UnitLinks links;
     std::vector<std::pair<NodeId, RequestId>> unanswered;  // with the gateway that asked
   };
 
@@ -87,11 +91,17 @@ class StandInReplicas {
   }
 
   void receive(StandIn& replica, const UnpackedFrame& frame, TrueTime at) {
-    const Delivery* delivery = replica.endpoint.open(frame.bytes, os::machine_time(at));
-    const auto* request = delivery != nullptr ? std::get_if<Request>(&delivery->message) : nullptr;
+    if (replica.node.open(frame.bytes, os::machine_time(at)) == nullptr) return;
+    while (Row* row = replica.node.next_row()) {
+      if (replica.links.admit(*row, os::machine_time(at), replica.node)) agree(replica, *row, at);
+    }
+  }
+
+  void agree(StandIn& replica, const Row& row, TrueTime at) {
+    const auto* request = std::get_if<Request>(&row.delivery.message);
     if (request == nullptr) return;
-    replica.unanswered.emplace_back(delivery->from, request->id);
-    auto& [newest, answers] = units_[frame.to.unit];
+    replica.unanswered.emplace_back(row.delivery.from, request->id);
+    auto& [newest, answers] = units_[row.unit];
     if (answers.contains(request->id)) return;
     reached_[request->id] = std::max(reached_[request->id], at);
     newest.version.revision = newest.version.revision + 1;
@@ -106,16 +116,13 @@ class StandInReplicas {
   void speak(NodeId self, StandIn& replica, os::Port& port) {
     const TrueTime now = os::true_now();
     const auto send = [&](NodeId to, const Message& message) {
-      port.put(self, replica.endpoint.seal(to, message, os::machine_time(now)), now);
+      replica.node.post(std::array{replica.links.node_of(to)}, self.unit, replica.links.head(), message);
     };
     const auto send_to_gateways = [&](const Message& message) {
       for (std::size_t index = 0; index < schedule_.gateways.size(); ++index) {
         send(NodeId::gateway(static_cast<std::uint16_t>(index)), message);
       }
     };
-    while (const auto challenge = replica.endpoint.next_challenge(os::machine_time(now))) {
-      port.put(self, *challenge, now);
-    }
     const StandInUnit& unit = units_[self.unit];
     std::erase_if(replica.unanswered, [&](const std::pair<NodeId, RequestId>& asked) {
       Answer answer = unit.answers.at(asked.second);
@@ -127,6 +134,9 @@ class StandInReplicas {
     });
     const std::int64_t turn = (cycle_ - Cycle{}) + self.unit + std::int64_t{3} * self.index;
     if (turn % limits::report_period_cycles == 0) send_to_gateways(report_of(unit));
+    while (const auto frame = replica.node.transmit(os::machine_time(now))) {
+      port.put(self, *frame, now);
+    }
   }
 
   [[nodiscard]] Report report_of(const StandInUnit& unit) const {

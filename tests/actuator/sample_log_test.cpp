@@ -240,7 +240,7 @@ TEST_F(ASampleLog, FitsEverySampleInAFrameAndStillResendsWithTheMostSignals) {
     const Place missed = place();
     ask_for(missed);
     ASSERT_EQ(resent_to(2).places, places_from(missed, 1)) << bytes;
-    ASSERT_LE(envelope_bytes + Encoded<Message>{log.frame()}.bytes().size(), limits::frame_bytes);
+    ASSERT_LE(Encoded<SampleFrame>{log.frame()}.bytes().size(), message_bytes);
     ASSERT_EQ(log.frame().measurements.count(), max_input_signals);
   }
 }

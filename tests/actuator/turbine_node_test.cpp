@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
 
 #include "actuator/actuator_fixture.hpp"
+#include "core/group/station.hpp"
 #include "plant/simulated_turbine.hpp"
+#include "rig/scripted_peer.hpp"
 
 namespace tidal {
 namespace {
@@ -32,7 +34,8 @@ class TurbineNodeTest : public testing::Test {
     start.retained = Proof{start.disk_state ? start.disk_state->latch : Latch{}};
     start.retained->runs.push_back(run_id_of(start.incarnation));
     start.now = local();
-    turbine.emplace(node_config, start);
+    const std::array<StationUnit*, 1> turbines{&turbine.emplace(node_config, start)};
+    station.emplace(node_config, StationStart{start.incarnation, start.now}, turbines);
     wake = local();
     samples.clear();
   }
@@ -43,9 +46,8 @@ class TurbineNodeTest : public testing::Test {
   }
 
   void send(ReplicaIndex from, const Message& message) {
-    const Datagram sealed =
-        replicas[from].seal(node_config.self, message, LocalTime{elapsed}, stamp());
-    turbine->receive(sealed.bytes, local());
+    const auto sealed = replicas[from].seal(node_config.self, message, LocalTime{elapsed}, stamp());
+    station->receive(sealed.bytes, local());
   }
 
   [[nodiscard]] Vote vote_for(Cycle cycle, Epoch epoch = Epoch{3}) const {
@@ -65,9 +67,9 @@ class TurbineNodeTest : public testing::Test {
   // Lets the turbine oversleep by `late`, then run once.
   void tick(Duration late = 0ns) {
     elapsed += std::max(wake - local(), 0ns) + late;
-    wake = turbine->advance(local()).at;
+    wake = station->advance(local()).at;
     if (disk_works) turbine->on_saved(turbine->disk_state().used);
-    while (const auto datagram = turbine->transmit(local())) deliver(*datagram);
+    while (const auto datagram = station->transmit(local())) deliver(*datagram);
     for (const ReplicaIndex index : answering) answer(index);
   }
 
@@ -76,17 +78,18 @@ class TurbineNodeTest : public testing::Test {
   }
 
   void deliver(const Datagram& datagram) {
-    const Delivery* frame = replicas[datagram.to.index].open(datagram.bytes, LocalTime{elapsed});
-    if (frame == nullptr) return;
-    const auto* sent = std::get_if<SampleFrame>(&frame->message);
-    if (sent == nullptr) return;
-    samples.push_back(sent->sample);
-    log_run = sent->run;
+    ScriptedPeer& replica = replicas[datagram.to.index];
+    for (const Delivery& row : replica.open(datagram.bytes, LocalTime{elapsed})) {
+      const auto* sent = std::get_if<SampleFrame>(&row.message);
+      if (sent == nullptr) continue;
+      samples.push_back(sent->sample);
+      log_run = sent->run;
+    }
   }
 
   void answer(ReplicaIndex index) {
     while (const auto challenge = replicas[index].next_challenge(LocalTime{elapsed}, stamp())) {
-      turbine->receive(challenge->bytes, local());
+      station->receive(challenge->bytes, local());
     }
     send(index, TimeOnly{});
   }
@@ -94,9 +97,10 @@ class TurbineNodeTest : public testing::Test {
   [[nodiscard]] Cycle sampled() const { return samples.at(samples.size() - 1).cycle; }
 
   NodeConfig node_config{.self = NodeId::turbine(0), .timetable = timetable};
-  std::vector<Endpoint> replicas;
+  std::vector<ScriptedPeer> replicas;
   std::vector<ReplicaIndex> answering{0, 1, 2};
   std::optional<SimulatedTurbine> turbine;
+  std::optional<Station> station;
   bool disk_works = true;
   std::uint64_t incarnations = 0;
   Duration elapsed{};
@@ -122,7 +126,7 @@ TEST_F(TurbineNodeTest, SendsOnlyTimeWhileItsClockIsCold) {
   answering.clear();
   run(500);
   EXPECT_EQ(elapsed, 499 * 10ms);
-  EXPECT_EQ(turbine->traffic().sent_for_time, 1'500U);
+  EXPECT_EQ(station->traffic().sent_for_time, 1'500U);
   EXPECT_TRUE(turbine->log_entries().empty());
 }
 
@@ -136,10 +140,10 @@ TEST_F(TurbineNodeTest, WakesOnceACycleAndSamplesForAllThree) {
   EXPECT_EQ(stamp().time, timetable.start_of(sampled()));
 
   elapsed += 9ms;
-  const Wake again = turbine->advance(local());
+  const Wake again = station->advance(local());
   EXPECT_EQ(again.at, wake);
   EXPECT_FALSE(again.on_datagram);
-  EXPECT_FALSE(turbine->transmit(local()));
+  EXPECT_FALSE(station->transmit(local()));
 }
 
 TEST_F(TurbineNodeTest, JudgesACommandByItsArrivalThoughItsCycleIsStillOpen) {
@@ -300,10 +304,10 @@ class AWaitingTurbine : public TurbineNodeTest {
 TEST_F(AWaitingTurbine, KeepsSendingTime) {
   run(200);
   begin_to_wait(900ms);
-  const std::uint64_t sent_before = turbine->traffic().sent_for_time;
+  const std::uint64_t sent_before = station->traffic().sent_for_time;
   tick();
   EXPECT_LE(wake - local(), 10ms);
-  EXPECT_EQ(turbine->traffic().sent_for_time, sent_before + 3);
+  EXPECT_EQ(station->traffic().sent_for_time, sent_before + 3);
 }
 
 TEST_F(AWaitingTurbine, IsStoppedByItsWatchdogAndTurnsItsBladesOut) {
@@ -511,7 +515,7 @@ TEST_F(TurbineNodeTest, GuessesItsSavedCeilingAndHasAHigherOneToSave) {
   EXPECT_EQ(saved.used, sampled());
   EXPECT_EQ(saved.ceiling, saved.used + 360'000);
   boot({.disk_state = saved});
-  EXPECT_EQ(turbine->clock().estimate(local()), timetable.start_of(saved.ceiling));
+  EXPECT_EQ(station->clock().estimate(local()), timetable.start_of(saved.ceiling));
   EXPECT_EQ(turbine->disk_state().ceiling, saved.ceiling + 360'000);
 }
 
@@ -519,7 +523,7 @@ TEST_F(TurbineNodeTest, WithNothingSavedGuessesTheFirstCycleThatItIsGiven) {
   constexpr Cycle first{(1ULL << 32U) - 100};
   oscillator_error = 300ms;
   boot({.first_cycle = first});
-  EXPECT_EQ(turbine->clock().estimate(local()), timetable.start_of(first) + 300ms);
+  EXPECT_EQ(station->clock().estimate(local()), timetable.start_of(first) + 300ms);
 }
 
 }  // namespace

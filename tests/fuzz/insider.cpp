@@ -13,13 +13,29 @@ constexpr std::uint64_t sequence_stride = 1U << 16U;
 constexpr Duration cycle = Timing{}.cycle;
 constexpr Duration longest_play = 16 * cycle;
 
-Packet seal(const Header& header, Bytes message, const LinkKey& key) {
-  Packet packet(max_encoded_bytes<Header>() + message.size() + sizeof(Tag));
+Packet seal(const Header& header, Bytes payload, const LinkKey& key) {
+  Packet packet(max_encoded_bytes<Header>() + payload.size() + sizeof(Tag));
   Encoder encoder{packet};
   encoder.put(header);
-  encoder.put_raw(message);
+  encoder.put_raw(payload);
   encoder.put_raw(as_bytes(std::span<const std::uint8_t>{authenticate(key, encoder.bytes())}));
   return packet;
+}
+
+Packet payload_of(Format format, const RowHead& head, const Message& message) {
+  Packet image(image_room_bytes);
+  Packet payload(sizeof(Layout) + whole_row_prefix_bytes + image.size());
+  Encoder encoder{payload};
+  encoder.put(Layout::whole_only);
+  put_whole_row(encoder, {Rig::unit, write_image(image, format, head, message)});
+  payload.resize(encoder.bytes().size());
+  return payload;
+}
+
+auto gateway_config() {
+  auto config = gateway::gateway_node_config_of(Insider::gateway_id.unit, Rig::schedule(), Rig::site_key, os::installed_laws());
+  for (Peer& peer : config.peers) peer.sends_rows_singly = true;
+  return config;
 }
 
 Duration wrapping_sum(Duration a, Duration b) {
@@ -30,8 +46,7 @@ Duration wrapping_sum(Duration a, Duration b) {
 
 Insider::Insider(int horizon_cycles, Laws laws)
     : rig_({}, horizon_cycles, laws),
-      gateway_(gateway::gateway_node_config_of(gateway_id.unit, Rig::schedule(), Rig::site_key,
-                                               os::installed_laws()),
+      gateway_(gateway_config(),
                Incarnation{1}) {
   gateway_.witness() = {static_cast<GatewayIndex>(gateway_id.unit), 1};  // the rig has no other
   gateway_.witness().load({});
@@ -114,8 +129,11 @@ std::uint64_t Insider::delivered() const {
 
 bool Insider::pass_on(Rig::Frame& frame, const FrameObserver& observer) {
   Link& link = links_.at({frame.from, frame.to});
-  Decoder decoder{Bytes{frame.bytes}.first(frame.bytes.size() - sizeof(Tag))};
-  decoder.get(link.last);
+  link.last = frame.header();
+  if (const std::optional<Format> format = frame.format()) {
+    link.format = *format;
+    link.head = frame.head();
+  }
   link.sent = now();
   link.forged = 0;
   if (muted_.at(frame.from.index)) return false;
@@ -123,7 +141,7 @@ bool Insider::pass_on(Rig::Frame& frame, const FrameObserver& observer) {
   Header header = link.last;
   header.sequence *= sequence_stride;
   header.echoed_sequence /= sequence_stride;
-  frame.bytes = seal(header, decoder.rest(), link.key);
+  frame.bytes = seal(header, frame.payload(), link.key);
   const Message message = frame.message();
   overhear(frame, message);
   if (observer) observer(frame, message);
@@ -151,6 +169,7 @@ void Insider::forge(const Forge& forgery) {
 
   Header header = back.last;
   std::swap(header.from, header.to);
+  header.is_challenge = forgery.is_challenge;
   header.address = link.last.address;
   header.host = Rig::schedule().planned(forgery.from).host;
   header.incarnation =
@@ -163,7 +182,10 @@ void Insider::forge(const Forge& forgery) {
 
   Message message = forgery.message;
   if (forgery.fixes_proof) mend_proof(message, forgery.from, to);
-  deliver(to.index, seal(header, Encoded<Message>{message, header.format}.bytes(), link.key));
+  const RowHead head = forgery.head.value_or(
+      RowHead{.life = link.head.life, .lead = link.head.lead, .assignment = back.head.assignment});
+  const Packet payload = forgery.is_challenge ? Packet{} : payload_of(back.format, head, message);
+  deliver(to.index, seal(header, payload, link.key));
   ++forged_;
 }
 
@@ -172,8 +194,7 @@ void Insider::overhear(const Rig::Frame& frame, const Message& message) {
   if (const auto* offer = std::get_if<BaseOffer>(&message)) {
     const auto [entry, is_new] = offered_keys_.try_emplace(hash_of(offer->state));
     if (!is_new) return;
-    entry->second = unwrap(offer->wrapped_key, offer->state.note_key, Rig::endpoint_of(frame.to),
-                           Rig::schedule().planned(frame.from))
+    entry->second = Rig::unwrapped(offer->wrapped_key, offer->state.note_key, frame.from, frame.to)
                         .value();
   }
   const auto* sampled = std::get_if<SampleFrame>(&message);
@@ -194,18 +215,15 @@ void Insider::forge(const Note& note) {
 
 void Insider::mend_proof(Message& message, NodeId from, NodeId to) const {
   if (!from.is_replica() || !to.is_replica()) return;
-  const auto wrapped_key = [&] {
-    return wrap(note_key_, Rig::endpoint_of(from), Rig::schedule().planned(to));
-  };
   if (auto* offer = std::get_if<BaseOffer>(&message)) {
     offer->state.note_key = id_of(note_key_);
-    offer->wrapped_key = wrapped_key();
+    offer->wrapped_key = Rig::wrapped(note_key_, from, to);
   }
   if (auto* part = std::get_if<CheckpointPart>(&message)) {
     StateMachine machine{{Rig::shipped_laws()}, cycle, reference_model};
     if (!machine.restore(part->content.bytes(), part->digest, {})) part->digest = machine.digest();
     part->total_bytes = static_cast<std::uint32_t>(part->content.bytes().size());
-    part->wrapped_key = wrapped_key();
+    part->wrapped_key = Rig::wrapped(note_key_, from, to);
   }
 }
 

@@ -1,7 +1,7 @@
 // A running unit and a gateway, on a network whose attacker holds every key.
 //
 // Tidal does not tolerate Byzantine nodes, but no frame may crash a node: the same frame would
-// crash all three replicas. An insider makes frames that pass every check of an Endpoint and have
+// crash all three replicas. An insider makes frames that pass every check of a node's links and have
 // any content at all. It spreads out the genuine sequence numbers to leave room for its own.
 #pragma once
 
@@ -23,6 +23,8 @@ struct Forge {
   std::optional<Incarnation> incarnation;
   std::optional<std::uint64_t> sequence;
   std::optional<std::uint64_t> echoed_sequence;
+  std::optional<RowHead> head;
+  bool is_challenge = false;  // if so, it has no row
   Message message = TimeOnly{};
 };
 
@@ -82,6 +84,8 @@ class Insider {
   struct Link {
     LinkKey key{};
     Header last;  // as its sender wrote it
+    RowHead head;  // of its last row
+    Format format = newest_format;
     LocalTime sent;
     std::uint64_t forged = 0;  // since then
   };

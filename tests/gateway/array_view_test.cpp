@@ -87,8 +87,7 @@ TEST_F(TheView, ShowsNoMeasurementsOnceReportsStop) {
 TEST_F(TheView, TakesNoReportThatTheNetworkHasHeldUpAndRecoversOnceTheyArePrompt) {
   for (const int sent_meanwhile : {0, 20}) {
     Replica& sender = replica(0, 0);
-    const Bytes sealed = sender.endpoint.seal(NodeId::gateway(0), sender.report, now).bytes;
-    const std::vector held_up(sealed.begin(), sealed.end());
+    const Packet held_up = sender.endpoint.seal(NodeId::gateway(0), sender.report, now).bytes;
     for_unit(0, [](Replica& each) { each.reports = false; });
     for (int count = 0; count < sent_meanwhile; ++count) gateway.send_time_to(0);
     run(5s);
@@ -104,8 +103,7 @@ class ALateFrame : public TheView {
  protected:
   std::vector<std::byte> seal(const Message& message) {
     const Stamp stamp{ArrayTime{} + now.time_since_epoch(), ClockState::synchronized};
-    const Bytes sealed = replica(0, 0).endpoint.seal(NodeId::gateway(0), message, now, stamp).bytes;
-    return {sealed.begin(), sealed.end()};
+    return replica(0, 0).endpoint.seal(NodeId::gateway(0), message, now, stamp).bytes;
   }
 
   // It is the last that the unit gets through, and is held up for 300 ms.

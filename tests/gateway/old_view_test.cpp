@@ -94,8 +94,7 @@ TEST_F(ALaggingGateway, KeepsTheStartOfAnOrderForAUnitWhoseReportsAreLate) {
   pass(1s);
   ASSERT_TRUE(until([&] { return array.now.time_since_epoch() % 100ms == 1ms; }));
   ScriptedArray::Replica& slow = array.replica(1, 0);
-  const Bytes sealed = slow.endpoint.seal(NodeId::gateway(0), slow.report, array.now).bytes;
-  const std::vector<std::byte> frame{sealed.begin(), sealed.end()};
+  const Packet frame = slow.endpoint.seal(NodeId::gateway(0), slow.report, array.now).bytes;
   pass(250ms);
   array.gateway.receive(frame, array.now);
   const Cycle start = array.cycle() + 30;

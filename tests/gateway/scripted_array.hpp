@@ -9,13 +9,14 @@
 #include "core/schedule/stage.hpp"
 #include "gateway/link/gateway.hpp"
 #include "os/law_guard.hpp"
+#include "rig/scripted_peer.hpp"
 
 namespace tidal::gateway {
 
 class ScriptedArray {
  public:
   struct Replica {
-    Endpoint endpoint;
+    ScriptedPeer endpoint;
     Report report{.role = Role::following, .synchronized = true, .reintegrated = true};
     bool reports = true;
     bool decides = true;
@@ -120,18 +121,18 @@ class ScriptedArray {
   void deliver() {
     while (const auto datagram = gateway.transmit(now)) {
       Replica& receiver = replicas_.at(datagram->to);
-      if (const Delivery* delivery = receiver.endpoint.open(datagram->bytes, now)) {
-        if (const auto* request = std::get_if<Request>(&delivery->message)) {
+      for (const Delivery& delivery : receiver.endpoint.open(datagram->bytes, now)) {
+        if (const auto* request = std::get_if<Request>(&delivery.message)) {
           receiver.requests.push_back(*request);
-        } else if (const auto* word = std::get_if<ForceColdStart>(&delivery->message)) {
+        } else if (const auto* word = std::get_if<ForceColdStart>(&delivery.message)) {
           receiver.overrides.push_back(*word);
-        } else if (const auto* order = std::get_if<DrainOrder>(&delivery->message)) {
+        } else if (const auto* order = std::get_if<DrainOrder>(&delivery.message)) {
           receiver.drain_orders.push_back(*order);
-        } else if (const auto* change = std::get_if<Reconfiguration>(&delivery->message)) {
+        } else if (const auto* change = std::get_if<Reconfiguration>(&delivery.message)) {
           receiver.wanted.push_back(change->wanted);
-        } else if (const auto* grant = std::get_if<ExportAllowance>(&delivery->message)) {
+        } else if (const auto* grant = std::get_if<ExportAllowance>(&delivery.message)) {
           receiver.granted = grant->allowance;
-        } else if (const auto* testimony = std::get_if<Testimony>(&delivery->message)) {
+        } else if (const auto* testimony = std::get_if<Testimony>(&delivery.message)) {
           receiver.testimonies.push_back(*testimony);
           if (!testimony->objects && !testimony->keeps_held && !testimony->confirmation) {
             receiver.confirmations.push_back(testimony->generation);
@@ -159,9 +160,8 @@ class ScriptedArray {
   void add_replicas() {
     for (const Peer& peer : peers_of(NodeId::gateway(0), schedule, site_key)) {
       if (!peer.initially_assigned) continue;
-      const Endpoint endpoint{peer.id, Incarnation{9}, schedule.timing_fingerprint,
-                              peers_of(peer.id, schedule, site_key)};
-      replicas_.emplace(peer.id, Replica{endpoint});
+      replicas_.emplace(peer.id, Replica{{peer.id, Incarnation{9}, schedule.timing_fingerprint,
+                                          peers_of(peer.id, schedule, site_key)}});
     }
   }
 

@@ -27,13 +27,12 @@ class AMixedUnit : public testing::Test {
     to_gateway.clear();
     for (; span > 0ms; span -= 10ms) {
       rig.run(10ms, [&](const Rig::Frame& frame) {
-        Header header;
-        Decoder{frame.bytes}.get(header);
+        const std::optional<Format> used = frame.format();
         if (frame.to == NodeId::gateway(0)) {
-          to_gateway.insert(header.format);
+          if (used) to_gateway.insert(*used);
           gateway.receive(frame.bytes, now());
         } else if (frame.from.is_replica() && frame.to.is_replica() && frame.to.unit == Rig::unit) {
-          within_unit.insert(header.format);
+          if (used) within_unit.insert(*used);
         }
         return true;
       });

@@ -53,13 +53,13 @@ class Trial {
     }
   }
 
-  void send(const Datagram& datagram) { rig_.deliver(datagram.to.index, datagram.bytes); }
+  void send(const ScriptedPeer::Sealed& datagram) { rig_.deliver(datagram.to.index, datagram.bytes); }
   [[nodiscard]] LocalTime now() const { return LocalTime{rig_.now().time_since_epoch()}; }
 
   static constexpr NodeId gateway = NodeId::gateway(0);
   Rig rig_;
   Random random_{1};
-  Endpoint gateway_ = Rig::endpoint_of(gateway);
+  ScriptedPeer gateway_ = Rig::scripted(gateway);
 };
 
 void print_history(SeaProfile profile, int horizon_cycles, int seconds) {

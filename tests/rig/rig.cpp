@@ -4,11 +4,25 @@
 #include "core/control/shipped_laws.hpp"
 #include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
+#include "core/unit/note.hpp"
+#include "core/unit/outlook.hpp"
 
 namespace tidal {
 namespace {
 
 constexpr std::array<double, turbine_node_index + 1> drift_ppm{150, -120, 40, -70};
+
+void send_rows_singly(NodeConfig& config) {
+  for (Peer& peer : config.peers) peer.sends_rows_singly = true;
+}
+
+// Calls `use` with the outlook of a replica that knows only its config.
+auto with_outlook_of(NodeId self, const auto& use) {
+  const ScriptedPeer node = Rig::scripted(self);
+  const NodeId replica{self.unit, self.is_replica() ? self.index : ReplicaIndex{0}};
+  const Topology topology{node_config_of(replica, Rig::schedule(), Rig::site_key)};
+  return use(Outlook{topology, {}, node.endpoint(), node.links(), {}, SetpointPersister{SetpointState{}}, {}, {}, {}, ClockState::cold, false});
+}
 
 }  // namespace
 
@@ -18,11 +32,35 @@ Header Rig::Frame::header() const {
   return decoded;
 }
 
+Bytes Rig::Frame::payload() const {
+  return Bytes{bytes}.first(bytes.size() - sizeof(Tag)).subspan(max_encoded_bytes<Header>());
+}
+
+std::optional<RowImage> Rig::Frame::row() const {
+  if (payload().empty()) return std::nullopt;
+  Bytes rows = payload().subspan(sizeof(Layout));
+  const std::optional<RowImage> only = take_whole_row(rows);
+  ensure(rows.empty(), "a frame of the rig has more than one whole row");
+  return only;
+}
+
+bool Rig::Frame::is_of(TurbineId turbine) const { return row() && row()->unit == turbine; }
+
+std::optional<Format> Rig::Frame::format() const {
+  const std::optional<RowImage> image = row();
+  return image ? decode<Format>(image->bytes.first(sizeof(Format))) : std::nullopt;
+}
+
+RowHead Rig::Frame::head() const {
+  RowHead decoded;
+  if (const auto image = row()) Decoder{image->bytes.subspan(sizeof(Format))}.get(decoded);
+  return decoded;
+}
+
 Message Rig::Frame::message() const {
-  Decoder decoder{Bytes{bytes}.first(bytes.size() - sizeof(Tag))};
-  Header skipped;
-  decoder.get(skipped);
-  return decode<Message>(decoder.rest(), skipped.format).value();
+  const std::optional<RowImage> image = row();
+  if (!image) return payload().empty() ? Message{Challenge{}} : TimeOnly{};
+  return decode<Message>(image->bytes.subspan(kind_offset), format().value()).value();
 }
 
 const Schedule& Rig::schedule() {
@@ -35,13 +73,51 @@ Laws Rig::shipped_laws() {
   return laws;
 }
 
-Endpoint Rig::endpoint_of(NodeId node) {
+ScriptedPeer Rig::scripted(NodeId node) {
   return {node, Incarnation{1}, schedule().timing_fingerprint,
           peers_of(node, schedule(), site_key)};
 }
 
-Rig::Rig(const SeaState& sea, int horizon_cycles, Laws laws)
-    : sea_(sea), horizon_cycles_(horizon_cycles), laws_(laws) {
+Controller Rig::lone_controller(NodeConfig config, const std::optional<DiskState>& disk) {
+  send_rows_singly(config);
+  return {{.incarnation = Incarnation{1}, .laws = shipped_laws()},
+          std::array{UnitStart{config, disk}}};
+}
+
+Tag Rig::wrapped(const NoteKey& key, NodeId from, NodeId to) {
+  return with_outlook_of(
+      from, [&](const Outlook& giver) { return wrap(key, giver, schedule().planned(to)); });
+}
+
+std::optional<NoteKey> Rig::unwrapped(const Tag& wrapped, Hash id, NodeId from, NodeId to) {
+  return with_outlook_of(to, [&](const Outlook& taker) {
+    return unwrap(wrapped, id, taker, schedule().planned(from));
+  });
+}
+
+Rig::StationWithTurbines& Rig::StationWithTurbines::operator=(const StationWithTurbines& other) {
+  if (this == &other) return *this;
+  turbines = std::vector{other.turbines};
+  node.emplace(other.node.value(), units());
+  return *this;
+}
+
+std::vector<StationUnit*> Rig::StationWithTurbines::units() {
+  std::vector<StationUnit*> all;
+  all.reserve(turbines.size());
+  for (SimulatedTurbine& turbine : turbines) all.push_back(&turbine);
+  return all;
+}
+
+Rig::Controllers& Rig::Controllers::operator=(const Controllers& other) {
+  if (this == &other) return *this;
+  for (std::size_t index = 0; index < size(); ++index) at(index).emplace(other.at(index).value());
+  return *this;
+}
+
+Rig::Rig(const SeaState& sea, int horizon_cycles, Laws laws, const Schedule& planned)
+    : schedule_(&planned), sea_(sea), horizon_cycles_(horizon_cycles), laws_(laws),
+      units_(planned.units[unit].group.size) {
   for (ReplicaIndex index = 0; index <= turbine_node_index; ++index) restart(index, false);
 }
 
@@ -67,87 +143,113 @@ void Rig::run(Duration span, const Network& network) {
 
 void Rig::deliver(ReplicaIndex to, Bytes bytes) {
   if (to == turbine_node_index) {
-    turbine_->receive(bytes, clock_of(to));
+    station_.node->receive(bytes, clock_of(to));
   } else {
-    replicas_.at(to)->receive(bytes, clock_of(to));
+    controller(to).receive(bytes, clock_of(to));
   }
   Header header;
   if (Decoder{bytes}.get(header) && header.from.is_turbine()) shells_[to].latest.reset();
 }
 
-NodeConfig Rig::config_of(ReplicaIndex index) const {
-  const Instance self = schedule().planned({unit, index});
+std::vector<NodeConfig> Rig::configs_of(ReplicaIndex index) const {
+  const Instance self = schedule_->planned({unit, index});
   const auto& [key, alternate] = keys_.at(index);
-  NodeConfig config =
-      node_config_of(self, schedule(), keyring_of({&self, 1}, schedule(), key, alternate));
-  config.timetable.timing.horizon_cycles = horizon_cycles_;
-  config.timetable.timing.clock_bound = clock_bound_;
-  config.was_added = was_added_;
-  config.signals = signals_;
-  if (has_one_gateway_)
-    config.peers.erase_if(
-        [](const Peer& peer) { return peer.id.is_gateway() && peer.id.unit > 0; });
-  return config;
+  std::vector<NodeConfig> configs =
+      unit_configs_of(self, *schedule_, keyring_of({&self, 1}, *schedule_, key, alternate));
+  for (NodeConfig& config : configs) {
+    config.timetable.timing.horizon_cycles = horizon_cycles_;
+    config.timetable.timing.clock_bound = clock_bound_;
+    config.was_added = was_added_;
+    config.signals = signals_;
+    config.peers.erase_if([&](const Peer& peer) {
+      return has_one_gateway_ && peer.id.is_gateway() && peer.id.unit > 0;
+    });
+    send_rows_singly(config);
+  }
+  return configs;
 }
 
 void Rig::give_keys(ReplicaIndex index, const SiteKey& key,
                     const std::optional<SiteKey>& alternate) {
   keys_.at(index) = {key, alternate};
-  if (index == turbine_node_index) return turbine_.value().relink(config_of(index));
-  replicas_.at(index).value().relink(config_of(index));
+  if (index == turbine_node_index) return station_.node.value().relink(configs_of(index));
+  controller(index).relink(configs_of(index));
 }
 
 void Rig::flip_bit_of_law(ReplicaIndex index, std::size_t bit) {
-  replicas_.at(index).value().flip_state_bit(bit, false);
+  controller(index).flip_state_bit(unit, bit, false);
 }
 
 void Rig::restart(ReplicaIndex index, bool keeps_disk, std::optional<Laws> other_laws,
                   Formats formats) {
-  Shell& shell = shells_.at(index);
-  shell = {.booted = now_, .due = now_, .disk = keeps_disk ? shell.disk : std::nullopt};
-  const NodeConfig node_config = config_of(index);
-  const Incarnation incarnation{++incarnations_};
-  if (index == turbine_node_index) {
-    const auto memory =
-        keeps_disk ? std::optional{turbine_->disk_state()} : std::exchange(other_turbine_disk_, {});
-    const auto retained = keeps_disk ? turbine_->proof() : std::nullopt;
-    turbine_.emplace(
-        node_config,
-        TurbineStart{.incarnation = incarnation, .disk_state = memory, .retained = retained}, sea_);
-  } else {
-    replicas_[index].emplace(node_config, ReplicaStart{.incarnation = incarnation,
-                                                       .disk = shell.disk,
-                                                       .laws = other_laws.value_or(laws_),
-                                                       .hosted_laws = hosted_laws_[index],
-                                                       .build = {.formats = formats},
-                                                       .holds_for_locks = holds_for_locks_});
+  shells_.at(index) = {.booted = now_, .due = now_};
+  if (index == turbine_node_index) return start_station(keeps_disk);
+  std::vector<UnitStart> starts;
+  for (const NodeConfig& config : configs_of(index)) {
+    Unit& each = units_.at(config.self.unit);
+    if (!keeps_disk) each.disks[index].reset();
+    each.last_steps[index] = {};
+    starts.push_back({config, each.disks[index], hosted_laws_[index]});
   }
+  controllers_[index].emplace(ControllerStart{.incarnation = Incarnation{++incarnations_},
+                                              .laws = other_laws.value_or(laws_),
+                                              .build = {.formats = formats},
+                                              .holds_for_locks = holds_for_locks_},
+                              starts);
 }
 
-void Rig::restart_turbine(const TurbineDiskState& disk) {
-  other_turbine_disk_ = disk;
-  restart(turbine_node_index, false);
+void Rig::start_station(bool keeps_disk) {
+  const std::vector<NodeConfig> configs = configs_of(turbine_node_index);
+  const Incarnation incarnation{++incarnations_};
+  std::vector<SimulatedTurbine> started;
+  for (const NodeConfig& config : configs) {
+    const TurbineId id = config.self.unit;
+    TurbineStart start{.incarnation = incarnation,
+                       .disk_state = std::exchange(units_.at(id).other_turbine_disk, {})};
+    if (keeps_disk && !start.disk_state) {
+      start.disk_state = station_.turbines.at(id).disk_state();
+      start.retained = station_.turbines.at(id).proof();
+    }
+    started.emplace_back(config, start, sea_);
+  }
+  station_.turbines = std::move(started);
+  station_.node.emplace(configs.front(), StationStart{incarnation}, station_.units());
 }
 
-TurbineDiskState Rig::turbine_disk(bool with_warning) const {
-  return with_warning ? turbine_.value().final_disk_state() : turbine_.value().disk_state();
+void Rig::restart_turbine(const TurbineDiskState& disk, TurbineId of) {
+  units_.at(of).other_turbine_disk = disk;
+  restart(turbine_node_index, true);
+}
+
+TurbineDiskState Rig::turbine_disk(bool with_warning, TurbineId of) const {
+  const SimulatedTurbine& turbine = station_.turbines.at(of);
+  return with_warning ? turbine.final_disk_state() : turbine.disk_state();
 }
 
 const Traffic& Rig::traffic(ReplicaIndex index) const {
-  return index == turbine_node_index ? turbine_->traffic() : replicas_.at(index)->traffic();
+  return index == turbine_node_index ? station().traffic() : controllers_.at(index)->traffic();
 }
 
 void Rig::wake(ReplicaIndex index, const Network& network) {
   if (index == turbine_node_index) {
-    if (turbine_saves_) turbine_->on_saved(turbine_->disk_state().used);
-    return serve(*turbine_, index, network);
+    for (SimulatedTurbine& turbine : station_.turbines) {
+      if (turbine_saves_) turbine.on_saved(turbine.disk_state().used);
+    }
+    return serve(*station_.node, index, network);
   }
-  Replica& replica = *replicas_[index];
-  serve(replica, index, network);
-  if (const DiskState* state = replica.next_save()) {
-    if (shells_[index].saves) shells_[index].disk = *state;
-    replica.save_finished(shells_[index].saves);
-  }
+  finish_save(index, network);
+  serve(controller(index), index, network);
+  finish_save(index, network);
+}
+
+void Rig::finish_save(ReplicaIndex index, const Network& network) {
+  Shell& shell = shells_[index];
+  if (!shell.save || shell.save->synced_at > now_) return;
+  Save save = std::exchange(shell.save, {}).value();
+  controller(index).save_finished(shell.saves);
+  if (!shell.saves) return;
+  for (const auto& [id, state] : save.states) disk(index, id) = state;
+  for (Frame& frame : save.frames) send(std::move(frame), network);
 }
 
 void Rig::serve(Node auto& node, ReplicaIndex index, const Network& network) {
@@ -155,7 +257,7 @@ void Rig::serve(Node auto& node, ReplicaIndex index, const Network& network) {
   const Wake wake = node.advance(now);
   const Duration longest_sleep = wake.latest.value_or(wake.at) - now;
   ensure(longest_sleep > 0ns, "a node would spin");
-  ensure(longest_sleep < 3 * schedule().config.timing.cycle, "a node would oversleep");
+  ensure(longest_sleep < 3 * schedule_->config.timing.cycle, "a node would oversleep");
   const auto in_true_time = [&](LocalTime at) {
     return now_ + (at - now) + gain_over(at - now, -drift_ppm[index]) + 1us;
   };
@@ -163,25 +265,42 @@ void Rig::serve(Node auto& node, ReplicaIndex index, const Network& network) {
   shells_[index].latest = wake.latest ? std::optional{in_true_time(*wake.latest)} : std::nullopt;
   ++shells_[index].wakes;
 
+  std::optional<Save>& save = shells_[index].save;
+  if constexpr (requires { node.take_saves(); }) {
+    for (const UnitSave& each : node.take_saves()) {
+      if (!save) save = Save{now_ + shells_[index].sync_takes};
+      save->states.emplace_back(each.unit, *each.state);
+    }
+  }
   while (const auto datagram = node.transmit(now)) {
+    const Frame frame{{unit, index}, datagram->to, {datagram->bytes.begin(), datagram->bytes.end()}};
     for (int copies = datagram->twice ? 2 : 1; copies > 0; --copies) {
-      Frame frame{{unit, index}, datagram->to, {datagram->bytes.begin(), datagram->bytes.end()}};
-      if (!network(frame) || frame.to.is_gateway() || frame.to.unit != unit) continue;
-      const TrueTime arrival = now_ + frame.delay;
-      in_flight_.emplace(arrival, std::move(frame));
+      datagram->after_save ? save.value().frames.push_back(frame) : send(frame, network);
     }
   }
-  for (const auto& entry : node.log_entries()) {
+  node.take_log_entries([&](NodeId id, const auto& entry) {
     history_ = hash_of(std::array{history_, hash_of(entry)});
-    if constexpr (std::is_same_v<decltype(entry), const TurbineLogEntry&>) {
-      const auto* judged = std::get_if<CommandRecord>(&entry);
-      if (judged != nullptr && judged->verdict == Verdict::accepted) last_obeyed_ = *judged;
-    } else {
-      if (const auto* step = std::get_if<Stepped>(&entry)) shells_[index].last_step = *step;
-      if (kept_log_) kept_log_->push_back(entry);
-    }
+    record(id, entry);
+  });
+}
+
+void Rig::send(Frame frame, const Network& network) {
+  if (!network(frame) || !frame.to.is_in_unit() || frame.to.unit != unit) return;
+  const TrueTime arrival = now_ + frame.delay;
+  in_flight_.emplace(arrival, std::move(frame));
+}
+
+void Rig::record(NodeId id, const TurbineLogEntry& entry) {
+  const auto* judged = std::get_if<CommandRecord>(&entry);
+  if (judged != nullptr && judged->verdict == Verdict::accepted) {
+    units_.at(id.unit).last_obeyed = *judged;
   }
-  node.clear_log_entries();
+}
+
+void Rig::record(NodeId id, const ReplicaLogEntry& entry) {
+  Unit& of = units_.at(id.unit);
+  if (const auto* step = std::get_if<Stepped>(&entry)) of.last_steps.at(id.index) = *step;
+  if (of.kept_log) of.kept_log->push_back(entry);
 }
 
 LocalTime Rig::clock_of(ReplicaIndex index) const {

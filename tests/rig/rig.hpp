@@ -1,31 +1,42 @@
-// One turbine and its three replicas in virtual time, using nothing but the core.
+// One group in virtual time, using nothing but the core: three controllers and a station. Unless a
+// test asks for more, the group is one turbine and its three replicas.
 //
 // The simulator is the more thorough test. The rig is for when that is too heavy: it is a plain
 // value, so a fuzzer can copy a running unit for each input, and it compiles in seconds.
+//
+// Its nodes send each row whole and in a frame of its own, so that a test can read, lose or delay
+// one message. The simulator and tests/link cover how rows are packed.
 #pragma once
 
 #include <functional>
 #include <map>
 #include <vector>
 
-#include "core/unit/replica.hpp"
+#include "core/group/controller.hpp"
+#include "core/group/station.hpp"
+#include "core/link/whole_rows.hpp"
 #include "plant/simulated_turbine.hpp"
+#include "rig/scripted_peer.hpp"
 
 namespace tidal {
-
-using Packet = std::vector<std::byte>;
 
 class Rig {
  public:
   static constexpr Duration trip = 50us;
 
   struct Frame {
-    NodeId from;
+    NodeId from;  // nodes, so they name the group's first unit
     NodeId to;
     Packet bytes;
     Duration delay = trip;
 
     [[nodiscard]] Header header() const;
+    [[nodiscard]] Bytes payload() const;
+    // A frame may have no row. Its head is then blank, and its message TimeOnly or Challenge.
+    [[nodiscard]] std::optional<RowImage> row() const;
+    [[nodiscard]] bool is_of(TurbineId turbine) const;
+    [[nodiscard]] std::optional<Format> format() const;
+    [[nodiscard]] RowHead head() const;
     [[nodiscard]] Message message() const;
     template <typename Kind>
     [[nodiscard]] std::optional<Kind> as() const {
@@ -47,10 +58,16 @@ class Rig {
   static const Schedule& schedule();
 
   static Laws shipped_laws();
-  static Endpoint endpoint_of(NodeId node);  // a new one, with that node's keys
+  static ScriptedPeer scripted(NodeId node);  // a new one, with that node's keys
+  // A controller of one unit, which is outside any rig.
+  static Controller lone_controller(NodeConfig config, const std::optional<DiskState>& disk = {});
+  // A run's key on its way from one part of a unit to another; see core/unit/note.hpp.
+  static Tag wrapped(const NoteKey& key, NodeId from, NodeId to);
+  static std::optional<NoteKey> unwrapped(const Tag& wrapped, Hash id, NodeId from, NodeId to);
 
-  // The laws must outlive it.
-  explicit Rig(const SeaState& sea = {}, int horizon_cycles = 0, Laws laws = shipped_laws());
+  // The laws must outlive it, and so must the schedule, whose first group it runs.
+  explicit Rig(const SeaState& sea = {}, int horizon_cycles = 0, Laws laws = shipped_laws(),
+               const Schedule& planned = schedule());
 
   void run(Duration span, const Network& network = delivers);
   void deliver(ReplicaIndex to, Bytes bytes);
@@ -58,9 +75,9 @@ class Rig {
   void restart(ReplicaIndex index, bool keeps_disk, std::optional<Laws> other_laws = {},
                Formats formats = {});
   // The turbine loses its retained memory, which `restart` lets it keep with its disk.
-  void restart_turbine(const TurbineDiskState& disk);
+  void restart_turbine(const TurbineDiskState& disk, TurbineId of = unit);
   // What a power cut would leave on the turbine's disk now.
-  [[nodiscard]] TurbineDiskState turbine_disk(bool with_warning) const;
+  [[nodiscard]] TurbineDiskState turbine_disk(bool with_warning, TurbineId of = unit) const;
   // The rig has no gateway to confirm locks, so only replicas that start after this wait for one.
   void hold_for_locks() { holds_for_locks_ = true; }
   // Likewise, they know of no gateway but the first.
@@ -72,15 +89,17 @@ class Rig {
   void declare(const SignalCatalog& signals) { signals_ = table_of(signals); }
   // Likewise, for one replica. The laws must outlive it, and a copy of the rig would share them.
   void host(ReplicaIndex index, std::span<const HostedLaw> laws) { hosted_laws_.at(index) = laws; }
-  void tell_of_new_laws(ReplicaIndex index) { replicas_.at(index)->on_laws_changed(); }
+  void tell_of_new_laws(ReplicaIndex index) { controller(index).on_laws_changed(unit); }
   // One step of a rotation, at one node.
   void give_keys(ReplicaIndex index, const SiteKey& key, const std::optional<SiteKey>& alternate);
-  // As if during a wake: the rig takes no checksum.
+  // As if during a wake, so that no checksum shows it.
   void flip_bit_of_law(ReplicaIndex index, std::size_t bit);
-  std::optional<DiskState>& disk(ReplicaIndex index) { return shells_.at(index).disk; }
-  void set_sensor_fault(SensorFault fault) { turbine_.value().set_sensor_fault(fault); }
+  std::optional<DiskState>& disk(ReplicaIndex index, TurbineId of = unit) { return units_.at(of).disks.at(index); }
+  void set_sensor_fault(SensorFault fault) { station_.turbines.at(unit).set_sensor_fault(fault); }
   void fail_turbine_saves(bool fail = true) { turbine_saves_ = !fail; }
   void break_disk(ReplicaIndex index) { shells_.at(index).saves = false; }  // until it restarts
+  // Each of its saves from now on is synced only after this long.
+  void slow_disk(ReplicaIndex index, Duration span) { shells_.at(index).sync_takes = span; }
   void stall(ReplicaIndex index, Duration span) { shells_.at(index).stalled_until = now_ + span; }
   void step_clock(ReplicaIndex index, Duration by) { shells_.at(index).booted -= by; }
 
@@ -88,28 +107,37 @@ class Rig {
   [[nodiscard]] const Traffic& traffic(ReplicaIndex index) const;
   [[nodiscard]] int wakes(ReplicaIndex index) const { return shells_.at(index).wakes; }
   [[nodiscard]] std::uint64_t count(ReplicaIndex index, Branch branch) const {
-    return replicas_.at(index)->branches()[static_cast<std::size_t>(branch)];
+    return controllers_.at(index)->branches()[static_cast<std::size_t>(branch)];
   }
+  Controller& controller(ReplicaIndex index) { return controllers_.at(index).value(); }
+  [[nodiscard]] const Station& station() const { return station_.node.value(); }
+  [[nodiscard]] bool is_saving(ReplicaIndex index) const { return shells_.at(index).save.has_value(); }
 
   // A hash of every log entry that any node has made: each sample, decision and verdict.
   [[nodiscard]] Hash history() const { return history_; }
-  [[nodiscard]] const CommandRecord& last_obeyed() const { return last_obeyed_; }
-  [[nodiscard]] const Stepped& last_step(ReplicaIndex index) const {
-    return shells_.at(index).last_step;
+  [[nodiscard]] const CommandRecord& last_obeyed(TurbineId of = unit) const { return units_.at(of).last_obeyed; }
+  [[nodiscard]] const Stepped& last_step(ReplicaIndex index, TurbineId of = unit) const {
+    return units_.at(of).last_steps.at(index);
   }
 
   // What the replicas have logged since `keep_logs`, in the order in which they did.
-  void keep_logs() { kept_log_.emplace(); }
+  void keep_logs() { for (Unit& each : units_) each.kept_log.emplace(); }
   template <typename Entry>
-  [[nodiscard]] std::vector<Entry> logged() const {
+  [[nodiscard]] std::vector<Entry> logged(TurbineId of = unit) const {
     std::vector<Entry> found;
-    for (const ReplicaLogEntry& entry : kept_log_.value()) {
+    for (const ReplicaLogEntry& entry : units_.at(of).kept_log.value()) {
       if (const auto* match = std::get_if<Entry>(&entry)) found.push_back(*match);
     }
     return found;
   }
 
  private:
+  struct Save {
+    TrueTime synced_at;
+    std::vector<std::pair<TurbineId, DiskState>> states;
+    std::vector<Frame> frames;  // that wait for the sync
+  };
+
   struct Shell {
     TrueTime booted;
     TrueTime due;
@@ -117,8 +145,34 @@ class Rig {
     TrueTime stalled_until;
     int wakes = 0;
     bool saves = true;
-    std::optional<DiskState> disk;
-    Stepped last_step;
+    Duration sync_takes{};
+    std::optional<Save> save;
+  };
+
+  struct Unit {
+    std::array<std::optional<DiskState>, replicas_per_unit> disks;
+    std::optional<TurbineDiskState> other_turbine_disk;  // for its next start
+    std::array<Stepped, replicas_per_unit> last_steps;
+    CommandRecord last_obeyed;
+    std::optional<ReplicaLog> kept_log;
+  };
+
+  // A station points to its turbines, so a copy needs a station that points to the copies.
+  struct StationWithTurbines {
+    StationWithTurbines() = default;
+    StationWithTurbines(const StationWithTurbines& other) { *this = other; }
+    StationWithTurbines& operator=(const StationWithTurbines& other);
+    std::vector<StationUnit*> units();
+
+    std::vector<SimulatedTurbine> turbines;
+    std::optional<Station> node;
+  };
+
+  // Controllers can be copied, but not assigned.
+  struct Controllers : std::array<std::optional<Controller>, replicas_per_unit> {
+    Controllers() = default;
+    Controllers(const Controllers&) = default;
+    Controllers& operator=(const Controllers& other);
   };
 
   struct SiteKeys {
@@ -126,33 +180,37 @@ class Rig {
     std::optional<SiteKey> alternate;
   };
 
-  [[nodiscard]] NodeConfig config_of(ReplicaIndex index) const;
+  [[nodiscard]] std::vector<NodeConfig> configs_of(ReplicaIndex index) const;
+  void start_station(bool keeps_disk);
   void wake(ReplicaIndex index, const Network& network);
   void serve(Node auto& node, ReplicaIndex index, const Network& network);
+  void finish_save(ReplicaIndex index, const Network& network);
+  void send(Frame frame, const Network& network);
+  void record(NodeId id, const TurbineLogEntry& entry);
+  void record(NodeId id, const ReplicaLogEntry& entry);
   [[nodiscard]] LocalTime clock_of(ReplicaIndex index) const;
   [[nodiscard]] TrueTime due(ReplicaIndex index) const;
 
+  const Schedule* schedule_;
   SeaState sea_;
   int horizon_cycles_;
   Laws laws_;
   std::array<std::span<const HostedLaw>, replicas_per_unit> hosted_laws_;
   std::array<SiteKeys, turbine_node_index + 1> keys_;
-  Duration clock_bound_ = schedule().config.timing.clock_bound;
+  Duration clock_bound_ = schedule_->config.timing.clock_bound;
   SignalTable signals_;
   bool holds_for_locks_ = false;
   bool has_one_gateway_ = false;
   bool was_added_ = false;
   bool turbine_saves_ = true;
-  std::optional<TurbineDiskState> other_turbine_disk_;  // for its next start
   TrueTime now_;
   std::uint64_t incarnations_ = 0;
   std::array<Shell, turbine_node_index + 1> shells_;
-  std::array<std::optional<Replica>, replicas_per_unit> replicas_;
-  std::optional<SimulatedTurbine> turbine_;
+  std::vector<Unit> units_;
+  Controllers controllers_;
+  StationWithTurbines station_;
   std::multimap<TrueTime, Frame> in_flight_;  // by arrival
   Hash history_{};
-  CommandRecord last_obeyed_;
-  std::optional<ReplicaLog> kept_log_;
 };
 
 }  // namespace tidal

@@ -200,7 +200,7 @@ TEST(ALaterDateForTheSameHosts, IsAnnouncedOnlyOnceTwoDisksHaveIt) {
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) rig.restart(index, true);
   int disks_when_announced = 0;
   rig.run(6s, [&](Rig::Frame& frame) {
-    if (disks_when_announced > 0 || frame.header().assignment.since != date) return true;
+    if (disks_when_announced > 0 || frame.head().assignment.since != date) return true;
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
       if (saved(index).assignment.since == date) ++disks_when_announced;
     }

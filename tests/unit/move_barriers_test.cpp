@@ -30,9 +30,8 @@ class AMovesNote : public testing::Test {
   }
 
   [[nodiscard]] Outlook outlook(const Topology& own) const {
-    return {
-        own, build, endpoint, heard, persister, sample, {}, sample.cycle, ClockState::synchronized,
-        true};
+    return {own, build, node.endpoint(), node.links(), heard, persister, sample, {}, sample.cycle,
+        ClockState::synchronized, true};
   }
 
   void save(Version version) {
@@ -59,7 +58,7 @@ class AMovesNote : public testing::Test {
 
   Topology topology = topology_of(0);
   Build build;
-  Endpoint endpoint = Rig::endpoint_of(topology.self);
+  ScriptedPeer node = Rig::scripted(topology.self);
   Sample sample{Cycle{100}};
   Configuration wanted{.assignment = {.hosts = topology.planned_hosts}, .format = newest_format};
   GroundState state{.setpoint_state = {.configuration = wanted}};
@@ -108,18 +107,18 @@ TEST(AMemberOfARunningUnit, TakesNoAssignmentFromAPeerThatHasReturned) {
   const NodeId self{Rig::unit, 0};
   const NodeId returned{Rig::unit, 1};
   for (const bool is_running : {false, true}) {
-    Endpoint member = Rig::endpoint_of(self);
-    Endpoint peer = Rig::endpoint_of(returned);
-    peer.adopt(Rig::unit, {Cycle{50}, peer.assignment(Rig::unit).hosts});
-    ASSERT_EQ(peer.assignment(Rig::unit).since, Cycle{50});
-    if (is_running) member.defend_assignment(Cycle{});
+    ScriptedPeer member = Rig::scripted(self);
+    ScriptedPeer peer = Rig::scripted(returned);
+    peer.links().adopt({Cycle{50}, peer.links().assignment().hosts});
+    ASSERT_EQ(peer.links().assignment().since, Cycle{50});
+    if (is_running) member.links().defend_assignment(Cycle{});
     for (LocalTime now{1s}; now < LocalTime{1050ms}; now += 10ms) {
       std::ignore = member.open(peer.seal(self, TimeOnly{}, now, {}).bytes, now + 1ms);
       if (const auto challenge = member.next_challenge(now + 2ms, {}))
         std::ignore = peer.open(challenge->bytes, now + 3ms);
       std::ignore = peer.open(member.seal(returned, TimeOnly{}, now + 4ms, {}).bytes, now + 5ms);
     }
-    EXPECT_EQ(member.assignment(Rig::unit).since, is_running ? Cycle{} : Cycle{50});
+    EXPECT_EQ(member.links().assignment().since, is_running ? Cycle{} : Cycle{50});
   }
 }
 
@@ -196,12 +195,10 @@ TEST(AHostThatHasLeft, LetsAStartBeForcedWithoutItOnlyIfItsDiskIsFromBeforeTheMo
     const DiskState disk{.setpoint_state = {.version = {generation}},
                          .assignment = moved,
                          .was_assignment_synced = {true}};
-    const auto old_host = std::make_unique<Replica>(
-        config,
-        ReplicaStart{.incarnation = Incarnation{1}, .disk = disk, .laws = Rig::shipped_laws()});
-    old_host->advance({});
+    Controller old_host = Rig::lone_controller(config, disk);
+    old_host.advance({});
     std::optional<Heartbeat> heartbeat;
-    while (const auto sent = old_host->transmit({})) {
+    while (const auto sent = old_host.transmit({})) {
       const Rig::Frame frame{.bytes = {sent->bytes.begin(), sent->bytes.end()}};
       if (!heartbeat) heartbeat = frame.as<Heartbeat>();
     }

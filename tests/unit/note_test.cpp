@@ -69,13 +69,11 @@ TEST_F(ANote, CannotBeMovedToAnotherHistoryOfTheSameCycle) {
 
 TEST(TheKeyOfARun, CanBeUnwrappedOnlyByThePeerThatItIsFor) {
   const NoteKey key{1, 2, 3};
-  const Instance giver = Rig::schedule().planned({Rig::unit, 0});
-  const Tag wrapped =
-      wrap(key, Rig::endpoint_of({Rig::unit, 0}), Rig::schedule().planned({Rig::unit, 1}));
-  EXPECT_EQ(unwrap(wrapped, id_of(key), Rig::endpoint_of({Rig::unit, 1}), giver), key);
-  EXPECT_FALSE(unwrap(wrapped, id_of(key), Rig::endpoint_of({Rig::unit, 2}), giver));
-  EXPECT_FALSE(
-      unwrap(wrapped, id_of(key), Rig::endpoint_of({Rig::unit, turbine_node_index}), giver));
+  const NodeId giver{Rig::unit, 0};
+  const Tag wrapped = Rig::wrapped(key, giver, {Rig::unit, 1});
+  EXPECT_EQ(Rig::unwrapped(wrapped, id_of(key), giver, {Rig::unit, 1}), key);
+  EXPECT_FALSE(Rig::unwrapped(wrapped, id_of(key), giver, {Rig::unit, 2}));
+  EXPECT_FALSE(Rig::unwrapped(wrapped, id_of(key), giver, {Rig::unit, turbine_node_index}));
 }
 
 TEST(TheKeyOfARun, IsNewInEachRun) {

@@ -16,10 +16,10 @@ TEST(AReport, ThatIsTooLongForAFrameGoesInTwoWithAllItsBlackBoxEntries) {
   fill(report.sample.feedback.locks.held, LockId{1});
   fill(report.ancestry.points, {});
   fill(report.recorded, {.command = Obeyed{}});
-  const auto frame_bytes = [](const Message& message) {
-    return envelope_bytes + Encoded<Message>{message}.bytes().size();
+  const auto bytes_of = [](const Message& message) {
+    return Encoded<Message>{message}.bytes().size() - 1;  // without its kind
   };
-  ASSERT_GT(frame_bytes(report), limits::frame_bytes);
+  ASSERT_GT(bytes_of(report), message_bytes);
 
   Outbox outbox;
   Recipients gateways;
@@ -27,7 +27,7 @@ TEST(AReport, ThatIsTooLongForAFrameGoesInTwoWithAllItsBlackBoxEntries) {
   post_report(gateways, report, outbox);
   std::size_t entries = 0;
   for (Outbox::Queued* next = outbox.next(); next != nullptr; next = outbox.next()) {
-    EXPECT_LE(frame_bytes(next->message), limits::frame_bytes);
+    EXPECT_LE(bytes_of(next->message), message_bytes);
     EXPECT_EQ(std::get<Report>(next->message).ancestry, report.ancestry);
     entries += std::get<Report>(next->message).recorded.size();
     next->to.clear();

@@ -5,6 +5,7 @@
 #include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "core/unit/spare_monitor.hpp"
+#include "rig/scripted_peer.hpp"
 
 namespace tidal {
 namespace {
@@ -34,15 +35,15 @@ class RestartedSpare : public testing::Test {
   LocalTime now_;
   SpareMonitor monitor_{monitor_node_config_of(spare, schedule_, keyring_), Incarnation{1},
                         std::array{hosted}, now_};
-  Endpoint replica_{hosted, Incarnation{2}, schedule_.timing_fingerprint,
+  ScriptedPeer replica_{hosted, Incarnation{2}, schedule_.timing_fingerprint,
                     peers_of(here_[0], schedule_, keyring_)};
 };
 
 TEST_F(RestartedSpare, KeepsAReplicaHoweverLongItTakesToSayThatItIsAssigned) {
   EXPECT_TRUE(runs_it_after(1min));
-  Assignment saved{Cycle{7}, replica_.assignment(0).hosts};
+  Assignment saved{Cycle{7}, replica_.links().assignment().hosts};
   saved.hosts[hosted.index] = spare;
-  replica_.adopt(0, saved);
+  replica_.links().adopt(saved);
   let_the_replica_call();
   EXPECT_TRUE(runs_it_after(1min));
 }
@@ -66,20 +67,20 @@ class ASpareWithOneReplica : public testing::Test {
 
   // The peers of `subject` say for some seconds that it is on `host`, and is silent or not.
   void tell(SpareMonitor& monitor, NodeId subject, HostId host, bool is_silent) {
-    std::vector<Endpoint> peers;
+    std::vector<ScriptedPeer> peers;
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
       if (index == subject.index) continue;
       const Instance peer = schedule_.planned({subject.unit, index});
       peers.emplace_back(peer.node, Incarnation{2}, schedule_.timing_fingerprint,
                          peers_of(peer, schedule_, keyring_of({&peer, 1}, schedule_, {})));
-      Assignment moved{Cycle{7}, peers.back().assignment(subject.unit).hosts};
+      Assignment moved{Cycle{7}, peers.back().links().assignment().hosts};
       moved.hosts[subject.index] = host;
-      peers.back().adopt(subject.unit, moved);
+      peers.back().links().adopt(moved);
     }
     MissingReplicas missing;
     missing.silent_cycles[subject.index] = is_silent ? 1'000'000 : 0;
     for (const LocalTime end = now_ + 2 * schedule_.config.spare_after; now_ < end; now_ += 50ms) {
-      for (Endpoint& peer : peers) {
+      for (ScriptedPeer& peer : peers) {
         monitor.receive(peer.seal(NodeId::monitor(second), missing, now_).bytes, now_);
         while (const auto reply = monitor.transmit(now_)) peer.open(reply->bytes, now_);
       }

@@ -174,7 +174,7 @@ TEST_F(AWaitingOrder, ToMoveThatThePeersChoseBeforeADrainOfAnotherReplicaIsNotNo
   const NodeId self{Rig::unit, 0};
   const Topology topology{node_config_of(self, Rig::schedule(), Rig::site_key)};
   const Build build;
-  const Endpoint endpoint = Rig::endpoint_of(self);
+  const ScriptedPeer node = Rig::scripted(self);
   const Configuration wanted = view().configuration;
   GroundState state{.setpoint_state = {.configuration = wanted}};
   state.setpoint_state.configuration.assignment.hosts[0] = 99;
@@ -185,7 +185,7 @@ TEST_F(AWaitingOrder, ToMoveThatThePeersChoseBeforeADrainOfAnotherReplicaIsNotNo
     heard.on_heartbeat(peer, {.healthy = true, .wanted = wanted});
   const Sample sample{now};
   const Outlook replica{
-      topology, build, endpoint, heard, persister, sample, {}, now, ClockState::synchronized, true};
+      topology, build, node.endpoint(), node.links(), heard, persister, sample, {}, now, ClockState::synchronized, true};
   ReconfigurationPolicy policy;
   policy.on_order({wanted});
 

@@ -99,8 +99,7 @@ TEST(Findings, NoEpochOfTheNextFewCyclesCostsOne) {
 
 TEST(Findings, AReplicaTakesNoTimeFromAnImpossibleDisk) {
   const SetpointState setpoint_state{.version = {.generation = beyond_time + 1}};
-  const Replica replica{node_config(0),
-                        {.incarnation = Incarnation{1}, .disk = DiskState{setpoint_state}}};
+  const Controller replica = Rig::lone_controller(node_config(0), DiskState{setpoint_state});
   EXPECT_LT(abs(replica.clock().estimate({}).time_since_epoch()), 1s);
 }
 
@@ -108,9 +107,10 @@ TEST(Findings, ATurbineTakesNoTimeFromAnImpossibleDiskButKeepsItsStop) {
   const Latch latch{Cycle{5}, StopCause::overspeed};
   const TurbineDiskState memory{
       .used = beyond_time + 1, .ceiling = beyond_time + 2, .latch = latch};
-  const SimulatedTurbine turbine{node_config(turbine_node_index),
+  SimulatedTurbine turbine{node_config(turbine_node_index),
                                  {.incarnation = Incarnation{1}, .disk_state = memory}};
-  EXPECT_LT(abs(turbine.clock().estimate({}).time_since_epoch()), 1s);
+  const Station station{node_config(turbine_node_index), {Incarnation{1}}, std::array<StationUnit*, 1>{&turbine}};
+  EXPECT_LT(abs(station.clock().estimate({}).time_since_epoch()), 1s);
   EXPECT_EQ(turbine.disk_state().used, Cycle{});
   EXPECT_EQ(turbine.disk_state().latch, latch);
 }

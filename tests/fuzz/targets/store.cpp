@@ -113,12 +113,12 @@ std::size_t try_input(Bytes input) {
     return node_config_of(NodeId{0, index}, Rig::schedule(), SiteKey{});
   };
   if (const auto setpoint_state = load_and_save(file, DiskState{{.version = {Cycle{7}}}})) {
-    Replica{node_config(0), {.incarnation = Incarnation{1}, .disk = setpoint_state}}.advance({});
+    Rig::lone_controller(node_config(0), setpoint_state).advance({});
   }
   if (const auto memory = load_and_save(file, TurbineDiskState{.used = Cycle{7}})) {
-    SimulatedTurbine{node_config(turbine_node_index),
-                     {.incarnation = Incarnation{1}, .disk_state = memory}}
-        .advance({});
+    const NodeConfig config = node_config(turbine_node_index);
+    SimulatedTurbine turbine{config, {.incarnation = Incarnation{1}, .disk_state = memory}};
+    Station{config, {Incarnation{1}}, std::array<StationUnit*, 1>{&turbine}}.advance({});
   }
   return 0;
 }
