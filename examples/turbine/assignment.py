@@ -29,19 +29,18 @@ class AssignedLinks:
         before, self.learner = self.learner, self.all.get(pair.learner)
         return before.index if before in self.assigned() else None
 
-    def admit(self, frame, arrived_ns):
-        """Returns whether to deliver the frame, whose tag has been checked."""
-        header = frame.header
-        link = self.all[header.from_index, header.host]
-        if not link.admit(frame, arrived_ns):
+    def admit(self, row, link):
+        """Returns whether to deliver this row of a fresh frame."""
+        if row.life < link.life:
             return False
+        link.life = row.life
         is_trusted = link in self.assigned() or not link.on_spare  # A spare cannot assign itself.
         if is_trusted and not self.has_pairs:
-            self._adopt(header.assigned_since, (header.host_0, header.host_1, header.host_2))
+            self._adopt(*row.assignment)
         if link in self.assigned():
             return True
-        if header.assigned_since < self.assignment.since and frame.kind != CHALLENGE:
-            link.to_challenge = link.newest  # Its header carries the newer assignment.
+        if row.assignment.since < self.assignment.since and row.kind != CHALLENGE:
+            link.is_behind = True
         return link is self.learner
 
     def _adopt(self, since, hosts):

@@ -8,7 +8,6 @@ from frames import COLD, SYNCHRONIZED, UNSYNCHRONIZED
 
 READING_LIFETIME_CYCLES = 25
 LONGEST_STEP_BACK_NS = 1_000_000_000
-LONGEST_ALONE_NS = 600_000_000_000
 
 Reading = namedtuple("Reading", "offset_ns error_ns state arrived_ns")
 
@@ -24,18 +23,19 @@ class Clock:
         self.drift_ppm = config["drift_ppm"]
         self.reading_lifetime_ns = READING_LIFETIME_CYCLES * config["cycle_ns"]
         self.correction_ns = correction_ns
+        self.lead_ns = 0  # of the unit's time over array time
         self.state = COLD
         self.unsynchronized_cycles = 0
         self.readings = {}  # by replica index
-        self.reserved_until_ns = 0  # by the replicas' disks, in array time
 
     def at(self, oscillator_ns):
         return oscillator_ns + self.correction_ns
 
+    def unit_time_at(self, oscillator_ns):
+        return self.at(oscillator_ns) + self.lead_ns
+
     def read(self, header, left_ns, arrived_ns):
         """Cristian's clock reading, from a frame that echoes the one sent at `left_ns`."""
-        if header.state != COLD:
-            self.reserved_until_ns = max(self.reserved_until_ns, header.time_ns + LONGEST_ALONE_NS)
         half_trip_ns = (arrived_ns - left_ns - header.held_ns) // 2
         offset_ns = header.time_ns + half_trip_ns - self.at(arrived_ns)
         error_ns = max(half_trip_ns, 0) + 2 * self.drift_ppm * header.held_ns // 1_000_000
@@ -63,10 +63,6 @@ class Clock:
         )
         if self.unsynchronized_cycles < 3 or not self._resynchronize(running):
             self._slew(running)
-
-    def leap(self, step_ns):
-        """All the unit's clocks take this step, so the readings stay as they are."""
-        self.correction_ns += step_ns
 
     def _start_up(self, running, lowest_step_ns):
         step_ns = max((reading.offset_ns for reading in running), default=None)

@@ -7,7 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 from frames import NEVER_LOCKED, Locks
 
-Saved = namedtuple("Saved", "cycle ceiling latch durable assignment locks proven_runs", defaults=[None])
+Saved = namedtuple(
+    "Saved", "cycle ceiling latch durable assignment locks lead_ns proven_runs", defaults=[0, None]
+)
 NOTHING = Saved(0, 0, (0, 0, False), (0, 0), (0, ()), NEVER_LOCKED, proven_runs=())
 
 

@@ -5,8 +5,11 @@ import hmac
 import ipaddress
 import struct
 from collections import namedtuple
+from collections.abc import Iterator
 
-FORMAT = b"\x54\x0e\x0e"  # the mark, this frame's format, and the newest that its sender speaks
+MARK = b"R"
+FORMAT = 14
+WHOLE_ROWS_ONLY, WHOLE_ROWS = b"\0", b"\1"  # the first asks the receiver to send no other kind
 TURBINE_INDEX = 3
 NO_HOST = 0xFFFF
 TAG_BYTES = 16
@@ -14,13 +17,14 @@ CHALLENGE, TIME_ONLY, SAMPLE, BACKLOG, VOTE, SAFE_STOP = range(6)
 LEAP = 23
 COLD, UNSYNCHRONIZED, SYNCHRONIZED = range(3)
 
-HEADER = struct.Struct("<3sQHBHBIHQQQQqqBHQ3H")
+HEADER = struct.Struct("<c?BQHBHBIHQQQQqqBH")
 Header = namedtuple(
     "Header",
-    "format schedule from_unit from_index to_unit to_index ip port "
-    "incarnation sequence echoed_incarnation echoed_sequence held_ns time_ns state "
-    "host assigned_since host_0 host_1 host_2",
+    "mark is_challenge newest_format schedule from_unit from_index to_unit to_index ip port "
+    "incarnation sequence echoed_incarnation echoed_sequence held_ns time_ns state host",
 )
+ROW_PREFIX = struct.Struct("<HH")  # the unit, and the size of the rest of the row
+ROW_HEAD = "BQq?Q3HB"  # from the format to the kind of message
 
 LONGEST_NOTE_BYTES = 640
 MOST_LOCKS = 6
@@ -45,7 +49,8 @@ ABSTAINED, UNMATCHED, MATCHED = range(3)
 Pair = namedtuple("Pair", "digest epoch")
 Poll = namedtuple("Poll", "pair conduct note", defaults=(None, (ABSTAINED,) * 3, b""))
 
-Frame = namedtuple("Frame", "header kind content")
+Row = namedtuple("Row", "life lead_ns is_unreserved assignment kind content")
+Frame = namedtuple("Frame", "header rows")
 
 _siphash = ctypes.CDLL("libsodium.so.23").crypto_shorthash_siphashx24
 _siphash.argtypes = [ctypes.c_char_p, ctypes.c_char_p, ctypes.c_ulonglong, ctypes.c_char_p]
@@ -72,29 +77,57 @@ def socket_address(address):
     return str(ipaddress.IPv4Address(address[0])), address[1]
 
 
-def seal(header, kind, fields, key):
-    data = HEADER.pack(*header) + bytes([kind]) + fields
+def incarnation_of(process: int, unit: int, life: int) -> int:
+    """Names one life of a replica, as the log does."""
+    derived = tag(struct.pack("<QHQ", process, unit, life), bytes(TAG_BYTES))
+    return int.from_bytes(derived[:8], "little") | 1
+
+
+def pack_row(unit: int, row: Row) -> bytes:
+    """Its content is already packed."""
+    since, hosts = row.assignment
+    head = FORMAT, row.life, row.lead_ns, row.is_unreserved, since, *hosts, row.kind
+    rest = struct.pack("<" + ROW_HEAD, *head) + row.content
+    return ROW_PREFIX.pack(unit, len(rest)) + rest
+
+
+def seal(header, rows, key):
+    data = HEADER.pack(*header) + (b"" if header.is_challenge else WHOLE_ROWS_ONLY + rows)
     return data + tag(data, key)
 
 
 def unseal(datagram, schedule, unit, links):
     """Returns the frame, or None unless one of this turbine's replicas made it for this turbine."""
-    if len(datagram) <= HEADER.size + TAG_BYTES:
+    if len(datagram) < HEADER.size + TAG_BYTES:
         return None
     header = Header(*HEADER.unpack_from(datagram))
-    route = (header.format[:2], header.schedule, header.from_unit, header.to_unit, header.to_index)
-    if route != (FORMAT[:2], schedule, unit, unit, TURBINE_INDEX):
+    route = (header.mark, header.schedule, header.from_unit, header.to_unit, header.to_index)
+    if route != (MARK, schedule, unit, unit, TURBINE_INDEX):
         return None
     link = links.get((header.from_index, header.host))
     data = link and untag(datagram, link.keys)
     if data is None:
         return None
-    kind, reader = data[HEADER.size], Reader(data[HEADER.size + 1 :])
     try:
-        content = reader.message(kind)
+        return Frame(header, list(_rows_in(data[HEADER.size :], unit)))
     except (struct.error, ValueError):
-        return None
-    return None if reader.rest else Frame(header, kind, content)
+        return Frame(header, [])  # It still counts for the link, so that its sender learns of us.
+
+
+def _rows_in(payload: bytes, unit: int) -> Iterator[Row]:
+    if payload[:1] not in (WHOLE_ROWS_ONLY, WHOLE_ROWS):
+        return
+    rows = Reader(payload[1:])
+    while rows.rest:
+        of_unit, size = rows.take("HH")
+        fields = Reader(*rows.take(f"{size}s"))
+        used_format, life, lead_ns, is_unreserved, since, *hosts, kind = fields.take(ROW_HEAD)
+        if of_unit != unit or used_format != FORMAT:
+            continue
+        content = fields.message(kind)
+        if fields.rest:
+            raise ValueError("a row is longer than its message")
+        yield Row(life, lead_ns, is_unreserved, Assignment(since, tuple(hosts)), kind, content)
 
 
 class Reader:

@@ -2,7 +2,7 @@
 
 from collections import namedtuple
 
-from frames import CHALLENGE, parse_address
+from frames import parse_address
 
 WINDOW = 64
 REMEMBERED_SENDS = 16
@@ -22,6 +22,8 @@ class Link:
         self.switched_at = 0
         self.delivered = 0  # bit n stands for the sequence n behind the newest
         self.to_challenge = None
+        self.life = 0  # the latest of its replica, within the newest incarnation
+        self.is_behind = False  # it is a candidate that has not heard of the last move
 
     def count_send(self, now_ns):
         self.sent += 1
@@ -32,9 +34,8 @@ class Link:
     def heard_within(self, span_ns, now_ns):
         return self.newest.incarnation != 0 and now_ns - self.newest.arrived_ns < span_ns
 
-    def admit(self, frame, arrived_ns):
+    def admit(self, header, arrived_ns):
         """Returns whether the frame is fresh."""
-        header = frame.header
         received = Received(
             header.incarnation, header.sequence, (header.ip, header.port), arrived_ns
         )
@@ -47,10 +48,11 @@ class Link:
             return self._admit_once(received)
         if for_this_incarnation and header.echoed_sequence > self.switched_at:
             self.newest, self.switched_at, self.delivered = received, self.sent, 2**WINDOW - 1
-            if frame.kind == CHALLENGE:
+            self.life = 0
+            if header.is_challenge:
                 self.to_challenge = received
             return True
-        if frame.kind != CHALLENGE:
+        if not header.is_challenge:
             self.to_challenge = received
         return False
 

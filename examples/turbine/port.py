@@ -9,15 +9,15 @@ from collections import namedtuple
 
 import envelope
 import frames
-from assignment import LEARNER_SEAT, AssignedLinks
+from assignment import AssignedLinks
 from clock import oscillator_ns
 
 SO_TIMESTAMPNS = 35  # Linux's number, which Python does not name
 EXPEDITED = 46 << 2  # the DSCP
 TIMESPEC = struct.Struct("ll")
 
-# `ahead` is how far its sequence is past the newest before it: 1, unless frames are lost or overtaken.
-Delivery = namedtuple("Delivery", "frame seat arrived_ns ahead")
+# `ahead` is how far its frame is past the newest before it: 1, unless frames are lost or overtaken.
+Delivery = namedtuple("Delivery", "header row seat arrived_ns ahead")
 
 
 class Port:
@@ -34,40 +34,45 @@ class Port:
         self.socket.bind(frames.socket_address(self.address))
 
     def receive_until(self, deadline_ns):
-        """Yields a Delivery for each fresh frame that arrives by the deadline."""
+        """Yields a Delivery for each row of the fresh frames that arrive by the deadline."""
         arrived_ns = 0
         while arrived_ns < deadline_ns and self._readable_by(deadline_ns):
             datagram, arrived_ns = self._receive()
             for packed in envelope.unpack(datagram):
-                if delivery := self._deliver(packed, arrived_ns):
-                    yield delivery
+                yield from self._deliver(packed, arrived_ns)
 
     def _deliver(self, packed, arrived_ns):
         frame = frames.unseal(packed.frame, self.schedule, self.unit, self.links.all)
         if not frame:
-            return None
+            return
         header = frame.header
         link = self.links.all[header.from_index, header.host]
         if not packed.is_packed_with(link.keys):
-            return None
+            return
         is_known = header.incarnation == link.newest.incarnation
         ahead = header.sequence - link.newest.sequence if is_known else 1
-        if not self.links.admit(frame, arrived_ns):
-            return None
-        seat, left_ns = self.links.seats().index(link), link.left_ns.get(header.echoed_sequence)
-        if left_ns and seat != LEARNER_SEAT:
+        if not link.admit(header, arrived_ns):
+            return
+        left_ns = link.left_ns.get(header.echoed_sequence)
+        if left_ns and link in self.links.assigned():
             self.clock.read(header, left_ns, arrived_ns - packed.waited_ns)
-        return Delivery(frame, seat, arrived_ns, ahead)
+        for row in frame.rows:
+            if self.links.admit(row, link):
+                yield Delivery(header, row, self.links.seats().index(link), arrived_ns, ahead)
 
     def send(self, link, kind, fields=b"", copies=1):
-        self._send(link, link.newest, kind, fields, copies)
+        """Each message has a frame of its own, which is simplest."""
+        row = frames.Row(0, self.clock.lead_ns, False, self.links.assignment, kind, fields)
+        self._send(link, link.newest, frames.pack_row(self.unit, row), copies)
 
     def send_challenges(self):
         """Call this once a cycle, which limits their rate."""
         for link in self.links.all.values():
             if link.to_challenge:
-                self._send(link, link.to_challenge, frames.CHALLENGE, b"")
-                link.to_challenge = None
+                self._send(link, link.to_challenge, None)
+            if link.is_behind:
+                self.send(link, frames.CHALLENGE)  # Its row carries the newer assignment.
+            link.to_challenge, link.is_behind = None, False
 
     def _readable_by(self, deadline_ns):
         wait_s = max(deadline_ns - oscillator_ns(), 0) / 1e9
@@ -82,10 +87,13 @@ class Port:
         age_ns = time.time_ns() - (seconds * 10**9 + nanoseconds)
         return datagram, oscillator_ns() - max(age_ns, 0)
 
-    def _send(self, link, echoed, kind, fields, copies=1):
+    def _send(self, link, echoed, row, copies=1):
+        """A frame without a row is a challenge."""
         destination = frames.socket_address(echoed.address)
         now_ns = oscillator_ns()
         header = frames.Header(
+            frames.MARK,
+            row is None,
             frames.FORMAT,
             self.schedule,
             self.unit,
@@ -101,10 +109,8 @@ class Port:
             self.clock.at(now_ns),
             self.clock.state,
             frames.NO_HOST,
-            self.links.assignment.since,
-            *self.links.assignment.hosts,
         )
-        datagram = envelope.pack(frames.seal(header, kind, fields, link.keys[0]), link.keys[0])
+        datagram = envelope.pack(frames.seal(header, row, link.keys[0]), link.keys[0])
         try:
             for _ in range(copies):
                 self._send_datagram(datagram, destination)

@@ -18,6 +18,7 @@ from sample_log import SampleLog
 from stop import OVERSPEED, Stop
 
 SECOND_NS = 1_000_000_000
+LONGEST_ALONE_NS = 600 * SECOND_NS  # which the replicas' disks have reserved
 
 # How a turbine keeps from using a cycle twice, though it saves only once a second.
 LONGEST_UNSAVED_NS = 1.25 * SECOND_NS
@@ -43,6 +44,8 @@ class Turbine:
         self.opened_at_ns = self.woke_at_ns = oscillator_ns()
         self.waiting_wakes, self.waiting_since = 0, saved.cycle  # for a save of a later cycle
         self.restarting = saved is not NOTHING
+        self.earlier_lead_ns = saved.lead_ns  # until it has opened a cycle
+        self.reserved_until_ns = 0
         self.sampled_on_time = False
         self.clock = Clock(config, self.start_of(saved.ceiling + 1) - oscillator_ns())
         self.port = Port(config, self.clock, saved.assignment)
@@ -59,7 +62,7 @@ class Turbine:
         return self.phase_ns + cycle * self.cycle_ns
 
     def cycle_at(self, oscillator_ns):
-        return (self.clock.at(oscillator_ns) - self.phase_ns) // self.cycle_ns
+        return (self.clock.unit_time_at(oscillator_ns) - self.phase_ns) // self.cycle_ns
 
     def shut_down(self, *_signal):
         self.is_shutting_down = True
@@ -68,11 +71,12 @@ class Turbine:
         if self.restarting:  # The last shutdown's record must not outlast this start.
             self.disk.save_and_wait(self.disk.on_disk._replace(proven_runs=None))
         while not self.is_shutting_down:
+            self.recall_lead()
             cycle = self.cycle_at(oscillator_ns())
             self.begin(cycle)
             # Steering in mid-cycle cannot carry the clock back over the start of this one.
             self.listen_until(self.start_of(cycle) + self.cycle_ns // 2)
-            self.clock.steer(oscillator_ns(), self.start_of(self.last_opened))
+            self.clock.steer(oscillator_ns(), self.start_of(self.last_opened) - self.lead_to_save())
             self.listen_until(self.start_of(cycle + 1))
             self.close()
         last = self.state(max(self.last_opened, self.disk.asked.cycle))
@@ -90,27 +94,45 @@ class Turbine:
         for link in self.links.seats():
             self.port.send(link, frames.TIME_ONLY)
 
-    def listen_until(self, array_ns):
+    def listen_until(self, unit_ns):
         # Stepping back from the ceiling puts the cycle's end as much as an hour away.
-        deadline_ns = min(array_ns - self.clock.correction_ns, oscillator_ns() + self.cycle_ns)
+        deadline_ns = min(unit_ns - self.clock.unit_time_at(0), oscillator_ns() + self.cycle_ns)
         for delivery in self.port.receive_until(deadline_ns):
             self.receive(*delivery)
 
-    def receive(self, frame, seat, arrived_ns, ahead):
-        arrived_in = self.cycle_at(arrived_ns)
-        if frame.kind == frames.VOTE:
-            self.samples.hear(seat, frame.content, frame.header.incarnation, ahead)
+    def receive(self, header, row, seat, arrived_ns, ahead):
+        if row.kind == frames.VOTE:
+            incarnation = frames.incarnation_of(header.incarnation, header.to_unit, row.life)
+            self.samples.hear(seat, row.content, incarnation, ahead)
         if seat == LEARNER_SEAT:
             return
-        if frame.kind == frames.LEAP:
-            self.leap(*frame.content, arrived_in)
+        self.raise_lead(row.lead_ns)
+        if header.state != frames.COLD and not row.is_unreserved:
+            reserved_ns = header.time_ns + row.lead_ns + LONGEST_ALONE_NS
+            self.reserved_until_ns = max(self.reserved_until_ns, reserved_ns)
+        arrived_in = self.cycle_at(arrived_ns)
+        if row.kind == frames.LEAP:
+            self.leap(*row.content, arrived_in)
         elif arrived_in == self.fence.cycle:
-            self.offer(frame.kind, frame.content, seat)
+            self.offer(row.kind, row.content, seat)
 
     def leap(self, origin, goal, now):
-        is_near = origin - 1 <= now <= origin + 4 and now < goal
-        if is_near and self.clock.state != frames.COLD and self.samples.base is None:
-            self.clock.leap((goal - origin) * self.cycle_ns)
+        if origin - 1 <= now <= origin + 4 and now < goal:
+            self.raise_lead(self.clock.lead_ns + (goal - origin) * self.cycle_ns)
+
+    def raise_lead(self, lead_ns):
+        """No replica can move the time of a running unit."""
+        if self.samples.base is None:
+            self.clock.lead_ns = max(self.clock.lead_ns, lead_ns)
+
+    def recall_lead(self):
+        """If all clocks have restarted, they are beyond the used cycles, and need no lead."""
+        behind_ns = self.start_of(self.last_opened) - self.clock.unit_time_at(oscillator_ns())
+        if self.clock.state != frames.COLD and behind_ns > SECOND_NS:
+            self.raise_lead(self.earlier_lead_ns)
+
+    def lead_to_save(self):
+        return max(self.clock.lead_ns, self.earlier_lead_ns)
 
     def offer(self, kind, content, sender):
         if kind == frames.VOTE and content.ballot and content.run == self.samples.run:
@@ -121,7 +143,7 @@ class Turbine:
     def may_open(self, cycle):
         if self.clock.state == frames.COLD or cycle <= self.last_opened:
             return False
-        if self.start_of(cycle) > self.clock.reserved_until_ns:
+        if self.start_of(cycle) > self.reserved_until_ns:
             return False
         return (
             not self.restarting
@@ -147,12 +169,12 @@ class Turbine:
     def open(self, cycle):
         if self.restarting:
             self.fence.epoch, self.restarting = 10 * cycle, False  # above every earlier epoch
-        self.last_opened, self.opened_at_ns = cycle, oscillator_ns()
+        self.last_opened, self.opened_at_ns, self.earlier_lead_ns = cycle, oscillator_ns(), 0
         self.fence.open(cycle)
         if self.rotor.is_overspeeding():
             self.fence.stop.trip(cycle, OVERSPEED)
         self.sample(cycle)
-        late_ns = self.clock.at(oscillator_ns()) - self.start_of(cycle)
+        late_ns = self.clock.unit_time_at(oscillator_ns()) - self.start_of(cycle)
         self.sampled_on_time = late_ns <= 2 * self.slot_ns
         log(
             "opened",
@@ -203,7 +225,7 @@ class Turbine:
         if self.fence.locks != asked.locks:
             log("locks", cycle=self.last_opened, holders=self.fence.locks.holders)
             due = True
-        if due or self.fence.stop.latch != tuple(asked.latch):
+        if due or (self.fence.stop.latch, self.lead_to_save()) != (tuple(asked.latch), asked.lead_ns):
             self.save(max(self.last_opened, asked.cycle))
 
     def save(self, cycle):
@@ -212,7 +234,7 @@ class Turbine:
     def state(self, cycle):
         ceiling = cycle + CEILING_AHEAD_NS // self.cycle_ns
         latch, durable, locks = self.fence.stop.latch, self.fence.durable, self.fence.locks
-        return Saved(cycle, ceiling, latch, durable, self.links.assignment, locks)
+        return Saved(cycle, ceiling, latch, durable, self.links.assignment, locks, self.lead_to_save())
 
 
 def main():

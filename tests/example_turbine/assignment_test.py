@@ -34,15 +34,21 @@ class AssignmentTest(unittest.TestCase):
         self.links = AssignedLinks(REPLICAS, OWN_INCARNATION, PLANNED)
         self.sequence = 0
 
-    def delivers(self, index, host, assignment, key=None, incarnation=OWN_INCARNATION):
+    def delivers(self, index, host, assignment, key=None, incarnation=OWN_INCARNATION, life=0, process=100):
         self.sequence += 1
-        route = frames.FORMAT, SCHEDULE, UNIT, index, UNIT, frames.TURBINE_INDEX, host, 4000
-        sequences = 100 + host, self.sequence, incarnation, 1
-        since, hosts = assignment
-        header = frames.Header(*route, *sequences, 0, 0, frames.SYNCHRONIZED, host, since, *hosts)
-        datagram = frames.seal(header, frames.TIME_ONLY, b"", key or key_of(index, host))
-        frame = frames.unseal(datagram, SCHEDULE, UNIT, self.links.all)
-        return frame is not None and self.links.admit(frame, self.sequence)
+        route = SCHEDULE, UNIT, index, UNIT, frames.TURBINE_INDEX, host, 4000
+        sequences = process + host, self.sequence, incarnation, self.links.all[index, host].count_send(0)
+        header = frames.Header(frames.MARK, False, frames.FORMAT, *route, *sequences, 0, 0, frames.SYNCHRONIZED, host)
+        row = frames.pack_row(UNIT, frames.Row(life, 0, False, assignment, frames.TIME_ONLY, b""))
+        frame = frames.unseal(frames.seal(header, row, key or key_of(index, host)), SCHEDULE, UNIT, self.links.all)
+        link = self.links.all[index, host]
+        return frame is not None and link.admit(frame.header, self.sequence) and self.links.admit(*frame.rows, link)
+
+    def test_a_row_of_an_earlier_life_is_dropped_until_the_process_restarts(self):
+        self.assertTrue(self.delivers(0, 0, PLANNED, life=2))
+        self.assertFalse(self.delivers(0, 0, MOVED, life=1))
+        self.assertEqual(self.links.assignment, PLANNED)
+        self.assertTrue(self.delivers(0, 0, PLANNED, life=0, process=200))
 
     def test_a_candidate_is_ignored_until_an_assigned_replica_announces_its_move(self):
         self.assertFalse(self.delivers(2, SPARE, PLANNED))
@@ -55,9 +61,9 @@ class AssignmentTest(unittest.TestCase):
         self.delivers(2, 2, PLANNED)
         self.delivers(0, 0, MOVED)
         self.assertFalse(self.delivers(2, 2, MOVED))
-        self.assertIsNone(self.links.all[2, 2].to_challenge)
+        self.assertFalse(self.links.all[2, 2].is_behind)
         self.assertFalse(self.delivers(2, 2, PLANNED))
-        self.assertIsNotNone(self.links.all[2, 2].to_challenge)
+        self.assertTrue(self.links.all[2, 2].is_behind)
         self.assertEqual(self.links.assignment, MOVED)
 
     def test_a_spare_cannot_assign_itself_or_impersonate_the_assigned_instance(self):
@@ -84,7 +90,7 @@ class AssignmentTest(unittest.TestCase):
         self.assertEqual(self.links.seats()[2:], [learner])
         self.assertFalse(self.delivers(2, 2, PLANNED))
 
-    def test_no_header_moves_a_replica_while_pairs_come(self):
+    def test_no_row_moves_a_replica_while_pairs_come(self):
         self.links.has_pairs = True
         self.assertTrue(self.delivers(0, 0, MOVED))
         self.assertEqual(self.links.assignment, PLANNED)

@@ -6,7 +6,6 @@ from unittest import mock
 import frames
 import turbine
 from ballots import ballot, vote
-from clock import LONGEST_ALONE_NS
 from disk import NOTHING
 from stop import OVERSPEED, WATCHDOG, Latch
 
@@ -21,6 +20,11 @@ CONFIG = {
     "ride_through_ns": 50 * CYCLE_NS,
 }
 LAST = 200
+HEADER = mock.Mock(incarnation=9, to_unit=0, time_ns=0, state=frames.SYNCHRONIZED)
+
+
+def row(kind=frames.TIME_ONLY, content=None, lead_ns=0, is_unreserved=False):
+    return frames.Row(0, lead_ns, is_unreserved, None, kind, content)
 
 
 class WaitingTest(unittest.TestCase):
@@ -33,7 +37,7 @@ class WaitingTest(unittest.TestCase):
             self.enterContext(mock.patch(name))
         self.turbine = turbine.Turbine(CONFIG, mock.Mock(on_disk=NOTHING, asked=NOTHING))
         self.turbine.clock.state = frames.SYNCHRONIZED
-        self.turbine.clock.reserved_until_ns = LONGEST_ALONE_NS  # as by a replica's frame at time 0
+        self.turbine.reserved_until_ns = turbine.LONGEST_ALONE_NS  # as by a replica's frame at time 0
         self.fence = self.turbine.fence
         self.fence.run.is_admitted = True
         self.turbine.links.follow.return_value = None
@@ -54,7 +58,7 @@ class WaitingTest(unittest.TestCase):
         content = vote(cycle, ballot=ballot(cycle, 3), **{"run": self.turbine.samples.run, **fields})
         arrived_ns = (arrived_in or cycle) * CYCLE_NS - self.turbine.clock.correction_ns
         for seat in seats:
-            self.turbine.receive(frames.Frame(mock.Mock(), frames.VOTE, content), seat, arrived_ns, 1)
+            self.turbine.receive(HEADER, row(frames.VOTE, content), seat, arrived_ns, 1)
         self.turbine.close()
 
     def test_the_watchdog_stops_it_and_the_stop_grows_old(self):
@@ -80,6 +84,26 @@ class WaitingTest(unittest.TestCase):
             before = self.turbine.cycle_at(self.now_ns)
             self.turbine.leap(LAST + 2, LAST + 9_002, LAST + 2)
             self.assertEqual(self.turbine.cycle_at(self.now_ns) - before, goal)
+
+    def test_it_takes_a_replicas_lead_only_while_the_log_has_no_base_and_never_lowers_its_own(self):
+        for self.turbine.samples.base, told, expected in (5, 70, 0), (None, 70, 70), (None, 30, 70):
+            self.turbine.receive(HEADER, row(lead_ns=told * CYCLE_NS), 0, 0, 1)
+            self.assertEqual(self.turbine.clock.lead_ns, expected * CYCLE_NS)
+
+    def test_it_goes_back_to_its_saved_lead_only_if_array_time_is_behind_its_cycles(self):
+        lead_ns = 9_000 * CYCLE_NS
+        saved = NOTHING._replace(cycle=10_000, lead_ns=lead_ns)
+        for array_cycle, expected in (1_200, lead_ns), (370_000, 0):
+            restarted = turbine.Turbine(CONFIG, mock.Mock(on_disk=saved, asked=saved))
+            restarted.clock.state, restarted.clock.correction_ns = frames.SYNCHRONIZED, array_cycle * CYCLE_NS
+            restarted.recall_lead()
+            self.assertEqual(restarted.clock.lead_ns, expected)
+
+    def test_only_a_row_whose_cycles_are_reserved_lets_it_open_them(self):
+        for is_unreserved in True, False:
+            self.turbine.reserved_until_ns = 0
+            self.turbine.receive(HEADER, row(is_unreserved=is_unreserved), 0, 0, 1)
+            self.assertEqual(self.turbine.may_open(LAST + 1), not is_unreserved)
 
     def test_durable_rises_during_a_stop_and_never_falls(self):
         self.fence.stop.trip(LAST, OVERSPEED)
