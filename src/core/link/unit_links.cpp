@@ -1,6 +1,7 @@
 #include "core/link/unit_links.hpp"
 
 #include <algorithm>
+#include <bit>
 
 #include "core/link/node_links.hpp"
 #include "core/wire/endpoint.hpp"
@@ -16,9 +17,10 @@ struct LifeOrigin {
 
 }  // namespace
 
+// A device that is built to spec/turbine-wire.md derives this too, and has no hash but the tag.
 Incarnation incarnation_of(Incarnation process, TurbineId unit, std::uint64_t life) {
-  const Hash hash = hash_of(LifeOrigin{process, unit, life}, first_format);
-  return Incarnation{static_cast<std::uint64_t>(hash) | 1U};
+  const Tag tag = authenticate(LinkKey{}, Encoded{LifeOrigin{process, unit, life}}.bytes());
+  return Incarnation{std::bit_cast<std::array<std::uint64_t, 2>>(tag)[0] | 1U};
 }
 
 UnitLinks::UnitLinks(NodeId self, TurbineId unit, Incarnation process, std::span<const Peer> peers)
