@@ -32,7 +32,7 @@ class TurbineNodeTest : public testing::Test {
   void boot(TurbineStart start) {
     start.incarnation = Incarnation{++incarnations};
     start.retained = Proof{start.disk_state ? start.disk_state->latch : Latch{}};
-    start.retained->runs.push_back(run_id_of(start.incarnation));
+    start.retained->runs.push_back(run_id());
     start.now = local();
     const std::array<StationUnit*, 1> turbines{&turbine.emplace(node_config, start)};
     station.emplace(node_config, StationStart{start.incarnation, start.now}, turbines);
@@ -40,6 +40,9 @@ class TurbineNodeTest : public testing::Test {
     samples.clear();
   }
 
+  [[nodiscard]] RunId run_id() const {
+    return run_id_of(incarnation_of(Incarnation{incarnations}, 0, 0));
+  }
   [[nodiscard]] LocalTime local() const { return LocalTime{elapsed + oscillator_error}; }
   [[nodiscard]] Stamp stamp() const {
     return {timetable.start_of(running_cycle) + elapsed, ClockState::synchronized};
@@ -54,7 +57,7 @@ class TurbineNodeTest : public testing::Test {
     const Command sent{.cycle = cycle,
                        .epoch = epoch,
                        .generation = Cycle{2},
-                       .turbine_run = run_id_of(Incarnation{incarnations}),
+                       .turbine_run = run_id(),
                        .is_run_saved = true};
     return {.run = log_run, .cycle = cycle, .saved = durable, .ballot = Ballot{sent, epoch + 1}};
   }

@@ -26,11 +26,10 @@ TEST(AReport, ThatIsTooLongForAFrameGoesInTwoWithAllItsBlackBoxEntries) {
   gateways.push_back(NodeId::gateway(0));
   post_report(gateways, report, outbox);
   std::size_t entries = 0;
-  for (Outbox::Queued* next = outbox.next(); next != nullptr; next = outbox.next()) {
-    EXPECT_LE(bytes_of(next->message), message_bytes);
-    EXPECT_EQ(std::get<Report>(next->message).ancestry, report.ancestry);
-    entries += std::get<Report>(next->message).recorded.size();
-    next->to.clear();
+  for (const Outbox::Queued& next : outbox.all()) {
+    EXPECT_LE(bytes_of(next.message), message_bytes);
+    EXPECT_EQ(std::get<Report>(next.message).ancestry, report.ancestry);
+    entries += std::get<Report>(next.message).recorded.size();
   }
   EXPECT_EQ(entries, report.recorded.size());
 }
