@@ -13,25 +13,6 @@ constexpr std::uint64_t sequence_stride = 1U << 16U;
 constexpr Duration cycle = Timing{}.cycle;
 constexpr Duration longest_play = 16 * cycle;
 
-Packet seal(const Header& header, Bytes payload, const LinkKey& key) {
-  Packet packet(max_encoded_bytes<Header>() + payload.size() + sizeof(Tag));
-  Encoder encoder{packet};
-  encoder.put(header);
-  encoder.put_raw(payload);
-  encoder.put_raw(as_bytes(std::span<const std::uint8_t>{authenticate(key, encoder.bytes())}));
-  return packet;
-}
-
-Packet payload_of(Format format, const RowHead& head, const Message& message) {
-  Packet image(image_room_bytes);
-  Packet payload(sizeof(Layout) + whole_row_prefix_bytes + image.size());
-  Encoder encoder{payload};
-  encoder.put(Layout::whole_only);
-  put_whole_row(encoder, {Rig::unit, write_image(image, format, head, message)});
-  payload.resize(encoder.bytes().size());
-  return payload;
-}
-
 auto gateway_config() {
   auto config = gateway::gateway_node_config_of(Insider::gateway_id.unit, Rig::schedule(), Rig::site_key, os::installed_laws());
   for (Peer& peer : config.peers) peer.sends_rows_singly = true;
@@ -129,19 +110,19 @@ std::uint64_t Insider::delivered() const {
 
 bool Insider::pass_on(Rig::Frame& frame, const FrameObserver& observer) {
   Link& link = links_.at({frame.from, frame.to});
-  link.last = frame.header();
-  if (const std::optional<Format> format = frame.format()) {
-    link.format = *format;
-    link.head = frame.head();
+  PlainFrame plain = read_frame(frame.bytes).value();
+  link.last = plain.header;
+  for (const PlainRow& row : plain.rows) {
+    link.format = row.format;
+    link.head = row.head;
   }
   link.sent = now();
   link.forged = 0;
   if (muted_.at(frame.from.index)) return false;
 
-  Header header = link.last;
-  header.sequence *= sequence_stride;
-  header.echoed_sequence /= sequence_stride;
-  frame.bytes = seal(header, frame.payload(), link.key);
+  plain.header.sequence *= sequence_stride;
+  plain.header.echoed_sequence /= sequence_stride;
+  frame.bytes = write_frame(plain, link.key);
   const Message message = frame.message();
   overhear(frame, message);
   if (observer) observer(frame, message);
@@ -184,8 +165,9 @@ void Insider::forge(const Forge& forgery) {
   if (forgery.fixes_proof) mend_proof(message, forgery.from, to);
   const RowHead head = forgery.head.value_or(
       RowHead{.life = link.head.life, .lead = link.head.lead, .assignment = back.head.assignment});
-  const Packet payload = forgery.is_challenge ? Packet{} : payload_of(back.format, head, message);
-  deliver(to.index, seal(header, payload, link.key));
+  PlainFrame frame{header};
+  if (!forgery.is_challenge) frame.rows.push_back({Rig::unit, head, message, back.format});
+  deliver(to.index, write_frame(frame, link.key));
   ++forged_;
 }
 

@@ -27,12 +27,12 @@ class AMixedUnit : public testing::Test {
     to_gateway.clear();
     for (; span > 0ms; span -= 10ms) {
       rig.run(10ms, [&](const Rig::Frame& frame) {
-        const std::optional<Format> used = frame.format();
+        const std::optional<PlainRow> row = frame.row();
         if (frame.to == NodeId::gateway(0)) {
-          if (used) to_gateway.insert(*used);
+          if (row) to_gateway.insert(row->format);
           gateway.receive(frame.bytes, now());
         } else if (frame.from.is_replica() && frame.to.is_replica() && frame.to.unit == Rig::unit) {
-          if (used) within_unit.insert(*used);
+          if (row) within_unit.insert(row->format);
         }
         return true;
       });

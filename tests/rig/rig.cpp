@@ -32,36 +32,23 @@ Header Rig::Frame::header() const {
   return decoded;
 }
 
-Bytes Rig::Frame::payload() const {
-  return Bytes{bytes}.first(bytes.size() - sizeof(Tag)).subspan(max_encoded_bytes<Header>());
-}
-
-std::optional<RowImage> Rig::Frame::row() const {
-  if (payload().empty()) return std::nullopt;
-  Bytes rows = payload().subspan(sizeof(Layout));
-  const std::optional<RowImage> only = take_whole_row(rows);
-  ensure(rows.empty(), "a frame of the rig has more than one whole row");
-  return only;
-}
-
-bool Rig::Frame::is_of(TurbineId turbine) const { return row() && row()->unit == turbine; }
-
-std::optional<Format> Rig::Frame::format() const {
-  const std::optional<RowImage> image = row();
-  return image ? decode<Format>(image->bytes.first(sizeof(Format))) : std::nullopt;
-}
-
-RowHead Rig::Frame::head() const {
-  RowHead decoded;
-  if (const auto image = row()) Decoder{image->bytes.subspan(sizeof(Format))}.get(decoded);
-  return decoded;
+std::optional<PlainRow> Rig::Frame::row() const {
+  const PlainFrame plain = read_frame(bytes).value();
+  ensure(plain.rows.size() <= 1, "a frame of the rig has several rows");
+  return plain.rows.empty() ? std::nullopt : std::optional{plain.rows.front()};
 }
 
 Message Rig::Frame::message() const {
-  const std::optional<RowImage> image = row();
-  if (!image) return payload().empty() ? Message{Challenge{}} : TimeOnly{};
-  return decode<Message>(image->bytes.subspan(kind_offset), format().value()).value();
+  if (const std::optional<PlainRow> only = row()) return only->message;
+  return header().is_challenge ? Message{Challenge{}} : TimeOnly{};
 }
+
+bool Rig::Frame::is_of(TurbineId turbine) const {
+  const std::optional<PlainRow> only = row();
+  return only && only->unit == turbine;
+}
+
+RowHead Rig::Frame::head() const { return row().value_or(PlainRow{}).head; }
 
 const Schedule& Rig::schedule() {
   static const Schedule planned = plan(loopback_config(6, 9));

@@ -14,7 +14,7 @@
 
 #include "core/group/controller.hpp"
 #include "core/group/station.hpp"
-#include "core/link/whole_rows.hpp"
+#include "core/link/plain_frame.hpp"
 #include "plant/simulated_turbine.hpp"
 #include "rig/scripted_peer.hpp"
 
@@ -31,11 +31,9 @@ class Rig {
     Duration delay = trip;
 
     [[nodiscard]] Header header() const;
-    [[nodiscard]] Bytes payload() const;
     // A frame may have no row. Its head is then blank, and its message TimeOnly or Challenge.
-    [[nodiscard]] std::optional<RowImage> row() const;
+    [[nodiscard]] std::optional<PlainRow> row() const;
     [[nodiscard]] bool is_of(TurbineId turbine) const;
-    [[nodiscard]] std::optional<Format> format() const;
     [[nodiscard]] RowHead head() const;
     [[nodiscard]] Message message() const;
     template <typename Kind>
