@@ -33,7 +33,19 @@ std::size_t GroupStore::file_bytes(const Group& group) {
 }
 
 void GroupStore::require_loaded(const std::filesystem::path& folder) const {
+  require_same_group(folder);
   for (const UnitStore& store : stores_) store.require_loaded(folder);
+}
+
+std::optional<std::uint16_t> GroupStore::foreign_format() const {
+  for (const UnitStore& store : stores_) {
+    if (store.foreign_format()) return store.foreign_format();
+  }
+  return std::nullopt;
+}
+
+void GroupStore::require_same_group(const std::filesystem::path& folder) const {
+  for (const UnitStore& store : stores_) store.require_same_layout(folder);
   if (!other_first_) return;
   throw InputError(folder.string() + " was saved by the group that begins at turbine " +
                    std::to_string(*other_first_) + ", but is that of the group at turbine " +
@@ -44,6 +56,15 @@ std::optional<DiskState> GroupStore::found(TurbineId unit) const {
   std::optional<DiskState> state = stores_.at(unit - group_.first).found();
   const bool is_own = state && (!state->owner || state->owner->may_be({site_, unit}));
   return is_loaded_ && is_own ? state : std::nullopt;
+}
+
+void GroupStore::keep_copy_if_foreign(const std::filesystem::path& file) const {
+  if (!foreign_) return;
+  std::error_code ignored;
+  std::filesystem::copy_file(file, file.string() + ".foreign", ignored);
+  warn(file.parent_path().string() + " holds the store of turbine " +
+       std::to_string(foreign_->turbine) + " at site " + std::to_string(foreign_->site) +
+       ", so it counts as empty; if that is this site, set site_id in the config to it");
 }
 
 // What was found must be durable before its other slot is overwritten. One sync does that for all
