@@ -10,17 +10,17 @@
 namespace tidal {
 namespace {
 
-constexpr std::array<double, turbine_node_index + 1> drift_ppm{150, -120, 40, -70};
+constexpr std::array<double, Rig::candidate + 1> drift_ppm{150, -120, 40, -70, 90};
 
 void send_rows_singly(NodeConfig& config) {
   for (Peer& peer : config.peers) peer.sends_rows_singly = true;
 }
 
 // Calls `use` with the outlook of a replica that knows only its config.
-auto with_outlook_of(NodeId self, const auto& use) {
-  const ScriptedPeer node = Rig::scripted(self);
+auto with_outlook_of(NodeId self, const Schedule& planned, const auto& use) {
+  const ScriptedPeer node = Rig::scripted(self, planned);
   const NodeId replica{self.unit, self.is_replica() ? self.index : ReplicaIndex{0}};
-  const Topology topology{node_config_of(replica, Rig::schedule(), Rig::site_key)};
+  const Topology topology{node_config_of(replica, planned, Rig::site_key)};
   return use(Outlook{topology, {}, node.endpoint(), node.links(), {}, SetpointPersister{SetpointState{}}, {}, {}, {}, ClockState::cold, false});
 }
 
@@ -60,9 +60,8 @@ Laws Rig::shipped_laws() {
   return laws;
 }
 
-ScriptedPeer Rig::scripted(NodeId node) {
-  return {node, Incarnation{1}, schedule().timing_fingerprint,
-          peers_of(node, schedule(), site_key)};
+ScriptedPeer Rig::scripted(NodeId part, const Schedule& planned) {
+  return {part, Incarnation{1}, planned.timing_fingerprint, peers_of(part, planned, site_key)};
 }
 
 Controller Rig::lone_controller(NodeConfig config, const std::optional<DiskState>& disk) {
@@ -71,14 +70,14 @@ Controller Rig::lone_controller(NodeConfig config, const std::optional<DiskState
           std::array{UnitStart{config, disk}}};
 }
 
-Tag Rig::wrapped(const NoteKey& key, NodeId from, NodeId to) {
+Tag Rig::wrapped(const NoteKey& key, NodeId from, NodeId to, const Schedule& planned) {
   return with_outlook_of(
-      from, [&](const Outlook& giver) { return wrap(key, giver, schedule().planned(to)); });
+      from, planned, [&](const Outlook& giver) { return wrap(key, giver, planned.planned(to)); });
 }
 
-std::optional<NoteKey> Rig::unwrapped(const Tag& wrapped, Hash id, NodeId from, NodeId to) {
-  return with_outlook_of(to, [&](const Outlook& taker) {
-    return unwrap(wrapped, id, taker, schedule().planned(from));
+std::optional<NoteKey> Rig::unwrapped(const Tag& wrapped, Hash id, NodeId from, NodeId to, const Schedule& planned) {
+  return with_outlook_of(to, planned, [&](const Outlook& taker) {
+    return unwrap(wrapped, id, taker, planned.planned(from));
   });
 }
 
@@ -98,7 +97,10 @@ std::vector<StationUnit*> Rig::StationWithTurbines::units() {
 
 Rig::Controllers& Rig::Controllers::operator=(const Controllers& other) {
   if (this == &other) return *this;
-  for (std::size_t index = 0; index < size(); ++index) at(index).emplace(other.at(index).value());
+  for (std::size_t index = 0; index < size(); ++index) {
+ at(index).reset();
+ if (const auto& theirs = other.at(index)) at(index).emplace(*theirs);
+}
   return *this;
 }
 
@@ -112,7 +114,7 @@ void Rig::run(Duration span, const Network& network) {
   const TrueTime end = now_ + span;
   while (true) {
     ReplicaIndex first = 0;
-    for (ReplicaIndex index = 1; index <= turbine_node_index; ++index) {
+    for (ReplicaIndex index = 1; index <= candidate; ++index) {
       if (due(index) < due(first)) first = index;
     }
     const TrueTime arrival = in_flight_.empty() ? TrueTime::max() : in_flight_.begin()->first;
@@ -122,7 +124,7 @@ void Rig::run(Duration span, const Network& network) {
       wake(first, network);
     } else {
       const Frame& frame = in_flight_.begin()->second;
-      deliver(frame.to.index, frame.bytes);
+      deliver(candidate_ == Instance{frame.to, frame.to_host} ? candidate : frame.to.index, frame.bytes);
       in_flight_.erase(in_flight_.begin());
     }
   }
@@ -138,8 +140,12 @@ void Rig::deliver(ReplicaIndex to, Bytes bytes) {
   if (Decoder{bytes}.get(header) && header.from.is_turbine()) shells_[to].latest.reset();
 }
 
+Instance Rig::instance_of(ReplicaIndex index) const {
+  return index == candidate ? candidate_.value() : schedule_->planned({unit, index});
+}
+
 std::vector<NodeConfig> Rig::configs_of(ReplicaIndex index) const {
-  const Instance self = schedule_->planned({unit, index});
+  const Instance self = instance_of(index);
   const auto& [key, alternate] = keys_.at(index);
   std::vector<NodeConfig> configs =
       unit_configs_of(self, *schedule_, keyring_of({&self, 1}, *schedule_, key, alternate));
@@ -183,6 +189,11 @@ void Rig::restart(ReplicaIndex index, bool keeps_disk, std::optional<Laws> other
                                               .build = {.formats = formats},
                                               .holds_for_locks = holds_for_locks_},
                               starts);
+}
+
+void Rig::start_candidate(Instance node) {
+  candidate_ = node;
+  restart(candidate, false);
 }
 
 void Rig::start_station(bool keeps_disk) {
@@ -260,14 +271,14 @@ void Rig::serve(Node auto& node, ReplicaIndex index, const Network& network) {
     }
   }
   while (const auto datagram = node.transmit(now)) {
-    const Frame frame{{unit, index}, datagram->to, {datagram->bytes.begin(), datagram->bytes.end()}};
+    const Frame frame{instance_of(index).node, datagram->to, {datagram->bytes.begin(), datagram->bytes.end()}, trip, datagram->host};
     for (int copies = datagram->twice ? 2 : 1; copies > 0; --copies) {
       datagram->after_save ? save.value().frames.push_back(frame) : send(frame, network);
     }
   }
   node.take_log_entries([&](NodeId id, const auto& entry) {
     history_ = hash_of(std::array{history_, hash_of(entry)});
-    record(id, entry);
+    record(units_.at(id.unit), index, entry);
   });
 }
 
@@ -277,16 +288,13 @@ void Rig::send(Frame frame, const Network& network) {
   in_flight_.emplace(arrival, std::move(frame));
 }
 
-void Rig::record(NodeId id, const TurbineLogEntry& entry) {
+void Rig::record(Unit& of, ReplicaIndex /*index*/, const TurbineLogEntry& entry) {
   const auto* judged = std::get_if<CommandRecord>(&entry);
-  if (judged != nullptr && judged->verdict == Verdict::accepted) {
-    units_.at(id.unit).last_obeyed = *judged;
-  }
+  if (judged != nullptr && judged->verdict == Verdict::accepted) of.last_obeyed = *judged;
 }
 
-void Rig::record(NodeId id, const ReplicaLogEntry& entry) {
-  Unit& of = units_.at(id.unit);
-  if (const auto* step = std::get_if<Stepped>(&entry)) of.last_steps.at(id.index) = *step;
+void Rig::record(Unit& of, ReplicaIndex index, const ReplicaLogEntry& entry) {
+  if (const auto* step = std::get_if<Stepped>(&entry)) of.last_steps.at(index) = *step;
   if (of.kept_log) of.kept_log->push_back(entry);
 }
 

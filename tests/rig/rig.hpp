@@ -29,6 +29,7 @@ class Rig {
     NodeId to;
     Packet bytes;
     Duration delay = trip;
+    HostId to_host = no_host;
 
     [[nodiscard]] Header header() const;
     // A frame may have no row. Its head is then blank, and its message TimeOnly or Challenge.
@@ -51,17 +52,19 @@ class Rig {
 
   static constexpr TurbineId unit = 0;
   static constexpr SiteKey site_key{7};
+  // Nodes go by their indices. This stands for the index of a fourth controller.
+  static constexpr ReplicaIndex candidate = turbine_node_index + 1;
 
   // A schedule of a few units, so that the replicas have distant peers. Only `unit` runs.
   static const Schedule& schedule();
 
   static Laws shipped_laws();
-  static ScriptedPeer scripted(NodeId node);  // a new one, with that node's keys
+  static ScriptedPeer scripted(NodeId part, const Schedule& planned = schedule());  // with its keys
   // A controller of one unit, which is outside any rig.
   static Controller lone_controller(NodeConfig config, const std::optional<DiskState>& disk = {});
   // A run's key on its way from one part of a unit to another; see core/unit/note.hpp.
-  static Tag wrapped(const NoteKey& key, NodeId from, NodeId to);
-  static std::optional<NoteKey> unwrapped(const Tag& wrapped, Hash id, NodeId from, NodeId to);
+  static Tag wrapped(const NoteKey& key, NodeId from, NodeId to, const Schedule& planned = schedule());
+  static std::optional<NoteKey> unwrapped(const Tag& wrapped, Hash id, NodeId from, NodeId to, const Schedule& planned = schedule());
 
   // The laws must outlive it, and so must the schedule, whose first group it runs.
   explicit Rig(const SeaState& sea = {}, int horizon_cycles = 0, Laws laws = shipped_laws(),
@@ -72,6 +75,7 @@ class Rig {
 
   void restart(ReplicaIndex index, bool keeps_disk, std::optional<Laws> other_laws = {},
                Formats formats = {});
+  void start_candidate(Instance node);
   // The turbine loses its retained memory, which `restart` lets it keep with its disk.
   void restart_turbine(const TurbineDiskState& disk, TurbineId of = unit);
   // What a power cut would leave on the turbine's disk now.
@@ -130,6 +134,9 @@ class Rig {
   }
 
  private:
+  template <typename T>
+  using ByNode = std::array<T, candidate + 1>;
+
   struct Save {
     TrueTime synced_at;
     std::vector<std::pair<TurbineId, DiskState>> states;
@@ -138,7 +145,7 @@ class Rig {
 
   struct Shell {
     TrueTime booted;
-    TrueTime due;
+    TrueTime due = TrueTime::max();
     std::optional<TrueTime> latest;  // until its turbine has sent a frame
     TrueTime stalled_until;
     int wakes = 0;
@@ -148,9 +155,9 @@ class Rig {
   };
 
   struct Unit {
-    std::array<std::optional<DiskState>, replicas_per_unit> disks;
+    ByNode<std::optional<DiskState>> disks;
     std::optional<TurbineDiskState> other_turbine_disk;  // for its next start
-    std::array<Stepped, replicas_per_unit> last_steps;
+    ByNode<Stepped> last_steps;
     CommandRecord last_obeyed;
     std::optional<ReplicaLog> kept_log;
   };
@@ -167,7 +174,7 @@ class Rig {
   };
 
   // Controllers can be copied, but not assigned.
-  struct Controllers : std::array<std::optional<Controller>, replicas_per_unit> {
+  struct Controllers : ByNode<std::optional<Controller>> {
     Controllers() = default;
     Controllers(const Controllers&) = default;
     Controllers& operator=(const Controllers& other);
@@ -178,23 +185,25 @@ class Rig {
     std::optional<SiteKey> alternate;
   };
 
+  [[nodiscard]] Instance instance_of(ReplicaIndex index) const;
   [[nodiscard]] std::vector<NodeConfig> configs_of(ReplicaIndex index) const;
   void start_station(bool keeps_disk);
   void wake(ReplicaIndex index, const Network& network);
   void serve(Node auto& node, ReplicaIndex index, const Network& network);
   void finish_save(ReplicaIndex index, const Network& network);
   void send(Frame frame, const Network& network);
-  void record(NodeId id, const TurbineLogEntry& entry);
-  void record(NodeId id, const ReplicaLogEntry& entry);
+  static void record(Unit& of, ReplicaIndex index, const TurbineLogEntry& entry);
+  static void record(Unit& of, ReplicaIndex index, const ReplicaLogEntry& entry);
   [[nodiscard]] LocalTime clock_of(ReplicaIndex index) const;
   [[nodiscard]] TrueTime due(ReplicaIndex index) const;
 
   const Schedule* schedule_;
+  std::optional<Instance> candidate_;
   SeaState sea_;
   int horizon_cycles_;
   Laws laws_;
-  std::array<std::span<const HostedLaw>, replicas_per_unit> hosted_laws_;
-  std::array<SiteKeys, turbine_node_index + 1> keys_;
+  ByNode<std::span<const HostedLaw>> hosted_laws_;
+  ByNode<SiteKeys> keys_;
   Duration clock_bound_ = schedule_->config.timing.clock_bound;
   SignalTable signals_;
   bool holds_for_locks_ = false;
@@ -203,7 +212,7 @@ class Rig {
   bool turbine_saves_ = true;
   TrueTime now_;
   std::uint64_t incarnations_ = 0;
-  std::array<Shell, turbine_node_index + 1> shells_;
+  ByNode<Shell> shells_;
   std::vector<Unit> units_;
   Controllers controllers_;
   StationWithTurbines station_;
