@@ -38,7 +38,8 @@ class StandInReplicas {
         const std::vector<Peer> peers = peers_of(self, schedule, keyring);
         StandInLane& lane = lanes_.try_emplace(address.first, address).first->second;
         lane.port.links().relink(self.node, peers);
-        const LinksStart start{self.node, Incarnation{1}, schedule.timing_fingerprint, schedule.config.timing.cycle};
+        const LinksStart start{self.node, Incarnation{1}, schedule.timing_fingerprint,
+                               schedule.config.timing.cycle};
         lane.replicas.try_emplace(
             self.node, StandIn{{start, peers}, {self.node, turbine, start.incarnation, peers}});
       }
@@ -116,7 +117,8 @@ class StandInReplicas {
   void speak(NodeId self, StandIn& replica, os::Port& port) {
     const TrueTime now = os::true_now();
     const auto send = [&](NodeId to, const Message& message) {
-      replica.node.post(std::array{replica.links.node_of(to)}, self.unit, replica.links.head(), message);
+      replica.node.post(std::array{replica.links.node_of(to)}, self.unit, replica.links.head(),
+                        message);
     };
     const auto send_to_gateways = [&](const Message& message) {
       for (std::size_t index = 0; index < schedule_.gateways.size(); ++index) {

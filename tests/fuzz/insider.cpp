@@ -14,7 +14,8 @@ constexpr Duration cycle = Timing{}.cycle;
 constexpr Duration longest_play = 16 * cycle;
 
 auto gateway_config() {
-  auto config = gateway::gateway_node_config_of(Insider::gateway_id.unit, Rig::schedule(), Rig::site_key, os::installed_laws());
+  auto config = gateway::gateway_node_config_of(Insider::gateway_id.unit, Rig::schedule(),
+                                                Rig::site_key, os::installed_laws());
   for (Peer& peer : config.peers) peer.sends_rows_singly = true;
   return config;
 }
@@ -26,9 +27,7 @@ Duration wrapping_sum(Duration a, Duration b) {
 }  // namespace
 
 Insider::Insider(int horizon_cycles, Laws laws)
-    : rig_({}, horizon_cycles, laws),
-      gateway_(gateway_config(),
-               Incarnation{1}) {
+    : rig_({}, horizon_cycles, laws), gateway_(gateway_config(), Incarnation{1}) {
   gateway_.witness() = {static_cast<GatewayIndex>(gateway_id.unit), 1};  // the rig has no other
   gateway_.witness().load({});
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
@@ -176,8 +175,8 @@ void Insider::overhear(const Rig::Frame& frame, const Message& message) {
   if (const auto* offer = std::get_if<BaseOffer>(&message)) {
     const auto [entry, is_new] = offered_keys_.try_emplace(hash_of(offer->state));
     if (!is_new) return;
-    entry->second = Rig::unwrapped(offer->wrapped_key, offer->state.note_key, frame.from, frame.to)
-                        .value();
+    entry->second =
+        Rig::unwrapped(offer->wrapped_key, offer->state.note_key, frame.from, frame.to).value();
   }
   const auto* sampled = std::get_if<SampleFrame>(&message);
   if (sampled != nullptr && sampled->base) note_key_ = offered_keys_[*sampled->base];

@@ -1,8 +1,8 @@
 // A running unit and a gateway, on a network whose attacker holds every key.
 //
 // Tidal does not tolerate Byzantine nodes, but no frame may crash a node: the same frame would
-// crash all three replicas. An insider makes frames that pass every check of a node's links and have
-// any content at all. It spreads out the genuine sequence numbers to leave room for its own.
+// crash all three replicas. An insider makes frames that pass every check of a node's links and
+// have any content at all. It spreads out the genuine sequence numbers to leave room for its own.
 #pragma once
 
 #include <map>
@@ -83,7 +83,7 @@ class Insider {
   // One direction.
   struct Link {
     LinkKey key{};
-    Header last;  // as its sender wrote it
+    Header last;   // as its sender wrote it
     RowHead head;  // of its last row
     Format format = newest_format;
     LocalTime sent;

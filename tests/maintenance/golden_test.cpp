@@ -13,9 +13,9 @@
 #include "core/base/random.hpp"
 #include "core/control/installed_law.hpp"
 #include "core/control/shipped_laws.hpp"
+#include "core/link/whole_rows.hpp"
 #include "core/unit/seal.hpp"
 #include "core/unit/state_machine.hpp"
-#include "core/link/whole_rows.hpp"
 #include "gateway/link/witness.hpp"
 #include "os/shell/programs.hpp"
 #include "os/store.hpp"
@@ -256,7 +256,8 @@ Pins pins_of_this_build() {
   }
   // These are read before their format is known, or are signed by one node for a third.
   pin("every", "envelopes",
-      shapes_of<Header, Layout, RowHead, Tag, Command, ChunkHeader, ProbeRequest, ProbeReply>(first_format));
+      shapes_of<Header, Layout, RowHead, Tag, Command, ChunkHeader, ProbeRequest, ProbeReply>(
+          first_format));
   // A turbine's recordings of its stops name no format, and are written in that of format 12.
   pin("every", "recordings", shapes_of<BlackBoxEntry, SignalValues>(12));
   pin("every", "store_size", hash_of(os::StoreOf<DiskState>::file_bytes()));

@@ -53,7 +53,9 @@ class Trial {
     }
   }
 
-  void send(const ScriptedPeer::Sealed& datagram) { rig_.deliver(datagram.to.index, datagram.bytes); }
+  void send(const ScriptedPeer::Sealed& datagram) {
+    rig_.deliver(datagram.to.index, datagram.bytes);
+  }
   [[nodiscard]] LocalTime now() const { return LocalTime{rig_.now().time_since_epoch()}; }
 
   static constexpr NodeId gateway = NodeId::gateway(0);

@@ -21,7 +21,17 @@ auto with_outlook_of(NodeId self, const Schedule& planned, const auto& use) {
   const ScriptedPeer node = Rig::scripted(self, planned);
   const NodeId replica{self.unit, self.is_replica() ? self.index : ReplicaIndex{0}};
   const Topology topology{node_config_of(replica, planned, Rig::site_key)};
-  return use(Outlook{topology, {}, node.endpoint(), node.links(), {}, SetpointPersister{SetpointState{}}, {}, {}, {}, ClockState::cold, false});
+  return use(Outlook{topology,
+                     {},
+                     node.endpoint(),
+                     node.links(),
+                     {},
+                     SetpointPersister{SetpointState{}},
+                     {},
+                     {},
+                     {},
+                     ClockState::cold,
+                     false});
 }
 
 }  // namespace
@@ -75,7 +85,8 @@ Tag Rig::wrapped(const NoteKey& key, NodeId from, NodeId to, const Schedule& pla
       from, planned, [&](const Outlook& giver) { return wrap(key, giver, planned.planned(to)); });
 }
 
-std::optional<NoteKey> Rig::unwrapped(const Tag& wrapped, Hash id, NodeId from, NodeId to, const Schedule& planned) {
+std::optional<NoteKey> Rig::unwrapped(const Tag& wrapped, Hash id, NodeId from, NodeId to,
+                                      const Schedule& planned) {
   return with_outlook_of(to, planned, [&](const Outlook& taker) {
     return unwrap(wrapped, id, taker, planned.planned(from));
   });
@@ -98,14 +109,17 @@ std::vector<StationUnit*> Rig::StationWithTurbines::units() {
 Rig::Controllers& Rig::Controllers::operator=(const Controllers& other) {
   if (this == &other) return *this;
   for (std::size_t index = 0; index < size(); ++index) {
- at(index).reset();
- if (const auto& theirs = other.at(index)) at(index).emplace(*theirs);
-}
+    at(index).reset();
+    if (const auto& theirs = other.at(index)) at(index).emplace(*theirs);
+  }
   return *this;
 }
 
 Rig::Rig(const SeaState& sea, int horizon_cycles, Laws laws, const Schedule& planned)
-    : schedule_(&planned), sea_(sea), horizon_cycles_(horizon_cycles), laws_(laws),
+    : schedule_(&planned),
+      sea_(sea),
+      horizon_cycles_(horizon_cycles),
+      laws_(laws),
       units_(planned.units[unit].group.size) {
   for (ReplicaIndex index = 0; index <= turbine_node_index; ++index) restart(index, false);
 }
@@ -124,7 +138,8 @@ void Rig::run(Duration span, const Network& network) {
       wake(first, network);
     } else {
       const Frame& frame = in_flight_.begin()->second;
-      deliver(candidate_ == Instance{frame.to, frame.to_host} ? candidate : frame.to.index, frame.bytes);
+      deliver(candidate_ == Instance{frame.to, frame.to_host} ? candidate : frame.to.index,
+              frame.bytes);
       in_flight_.erase(in_flight_.begin());
     }
   }
@@ -271,7 +286,11 @@ void Rig::serve(Node auto& node, ReplicaIndex index, const Network& network) {
     }
   }
   while (const auto datagram = node.transmit(now)) {
-    const Frame frame{instance_of(index).node, datagram->to, {datagram->bytes.begin(), datagram->bytes.end()}, trip, datagram->host};
+    const Frame frame{instance_of(index).node,
+                      datagram->to,
+                      {datagram->bytes.begin(), datagram->bytes.end()},
+                      trip,
+                      datagram->host};
     for (int copies = datagram->twice ? 2 : 1; copies > 0; --copies) {
       datagram->after_save ? save.value().frames.push_back(frame) : send(frame, network);
     }

@@ -63,8 +63,10 @@ class Rig {
   // A controller of one unit, which is outside any rig.
   static Controller lone_controller(NodeConfig config, const std::optional<DiskState>& disk = {});
   // A run's key on its way from one part of a unit to another; see core/unit/note.hpp.
-  static Tag wrapped(const NoteKey& key, NodeId from, NodeId to, const Schedule& planned = schedule());
-  static std::optional<NoteKey> unwrapped(const Tag& wrapped, Hash id, NodeId from, NodeId to, const Schedule& planned = schedule());
+  static Tag wrapped(const NoteKey& key, NodeId from, NodeId to,
+                     const Schedule& planned = schedule());
+  static std::optional<NoteKey> unwrapped(const Tag& wrapped, Hash id, NodeId from, NodeId to,
+                                          const Schedule& planned = schedule());
 
   // The laws must outlive it, and so must the schedule, whose first group it runs.
   explicit Rig(const SeaState& sea = {}, int horizon_cycles = 0, Laws laws = shipped_laws(),
@@ -96,7 +98,9 @@ class Rig {
   void give_keys(ReplicaIndex index, const SiteKey& key, const std::optional<SiteKey>& alternate);
   // As if during a wake, so that no checksum shows it.
   void flip_bit_of_law(ReplicaIndex index, std::size_t bit);
-  std::optional<DiskState>& disk(ReplicaIndex index, TurbineId of = unit) { return units_.at(of).disks.at(index); }
+  std::optional<DiskState>& disk(ReplicaIndex index, TurbineId of = unit) {
+    return units_.at(of).disks.at(index);
+  }
   void set_sensor_fault(SensorFault fault) { station_.turbines.at(unit).set_sensor_fault(fault); }
   void fail_turbine_saves(bool fail = true) { turbine_saves_ = !fail; }
   void break_disk(ReplicaIndex index) { shells_.at(index).saves = false; }  // until it restarts
@@ -113,17 +117,23 @@ class Rig {
   }
   Controller& controller(ReplicaIndex index) { return controllers_.at(index).value(); }
   [[nodiscard]] const Station& station() const { return station_.node.value(); }
-  [[nodiscard]] bool is_saving(ReplicaIndex index) const { return shells_.at(index).save.has_value(); }
+  [[nodiscard]] bool is_saving(ReplicaIndex index) const {
+    return shells_.at(index).save.has_value();
+  }
 
   // A hash of every log entry that any node has made: each sample, decision and verdict.
   [[nodiscard]] Hash history() const { return history_; }
-  [[nodiscard]] const CommandRecord& last_obeyed(TurbineId of = unit) const { return units_.at(of).last_obeyed; }
+  [[nodiscard]] const CommandRecord& last_obeyed(TurbineId of = unit) const {
+    return units_.at(of).last_obeyed;
+  }
   [[nodiscard]] const Stepped& last_step(ReplicaIndex index, TurbineId of = unit) const {
     return units_.at(of).last_steps.at(index);
   }
 
   // What the replicas have logged since `keep_logs`, in the order in which they did.
-  void keep_logs() { for (Unit& each : units_) each.kept_log.emplace(); }
+  void keep_logs() {
+    for (Unit& each : units_) each.kept_log.emplace();
+  }
   template <typename Entry>
   [[nodiscard]] std::vector<Entry> logged(TurbineId of = unit) const {
     std::vector<Entry> found;

@@ -6,9 +6,8 @@ namespace tidal {
 namespace {
 
 NodeId node_of(NodeId part, std::span<const Peer> peers) {
-  const auto of_group = std::ranges::find_if(peers, [&](const Peer& peer) {
-    return part.is_in_unit() && peer.group.serves(part.unit);
-  });
+  const auto of_group = std::ranges::find_if(
+      peers, [&](const Peer& peer) { return part.is_in_unit() && peer.group.serves(part.unit); });
   return of_group == peers.end() ? part : of_group->group.node_of(part);
 }
 

@@ -122,7 +122,8 @@ class AGroup : public testing::Test, protected WatchedGroup {
     const WatchedGroup& before = running_group();
     EXPECT_EQ(samples.at(unit).sample.feedback.missed_cycles, 0) << unit;
     EXPECT_EQ(samples.at(unit).run, before.samples.at(unit).run) << unit;
-    EXPECT_LE(std::abs(cycle(unit) - before.cycle(unit) - (now() - before.now()) / 10ms), 1) << unit;
+    EXPECT_LE(std::abs(cycle(unit) - before.cycle(unit) - (now() - before.now()) / 10ms), 1)
+        << unit;
     expect_three_votes(unit);
   }
 };

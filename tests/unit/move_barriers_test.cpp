@@ -30,8 +30,8 @@ class AMovesNote : public testing::Test {
   }
 
   [[nodiscard]] Outlook outlook(const Topology& own) const {
-    return {own, build, node.endpoint(), node.links(), heard, persister, sample, {}, sample.cycle,
-        ClockState::synchronized, true};
+    return {own, build,        node.endpoint(),          node.links(), heard, persister, sample,
+            {},  sample.cycle, ClockState::synchronized, true};
   }
 
   void save(Version version) {

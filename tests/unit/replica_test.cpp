@@ -563,12 +563,14 @@ TEST(Replica, DeputiesAndMajoritiesAgreeUnderLossDelayStallsAndRestarts) {
 
 TEST(Replica, SendsNoReportThatAPauseHasHeldBack) {
   const auto reports_after = [](Duration pause) {
-    Controller replica = Rig::lone_controller(node_config_of(NodeId{Rig::unit, 0}, Rig::schedule(), Rig::site_key));
+    Controller replica =
+        Rig::lone_controller(node_config_of(NodeId{Rig::unit, 0}, Rig::schedule(), Rig::site_key));
     int reports = 0;
     for (LocalTime now; now < LocalTime{10s}; now += pause + 10ms) {
       replica.advance(now);
       while (const auto frame = replica.transmit(now + pause))
-        reports += Rig::Frame{.bytes = {frame->bytes.begin(), frame->bytes.end()}}.as<Report>() ? 1 : 0;
+        reports +=
+            Rig::Frame{.bytes = {frame->bytes.begin(), frame->bytes.end()}}.as<Report>() ? 1 : 0;
     }
     return reports;
   };

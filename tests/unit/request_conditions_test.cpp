@@ -47,8 +47,8 @@ class RequestConditions : public testing::Test {
   std::optional<Answer> answer_to(const Request& asked, Cycle deputies_until = {}) {
     Outbox outbox;
     queue.answer(persister, outbox, deputies_until);
-    for (Outbox::Queued* entry = nullptr; (entry = outbox.next()) != nullptr; entry->to.clear()) {
-      const auto& answer = std::get<Answer>(entry->message);
+    for (const Outbox::Queued& entry : outbox.all()) {
+      const auto& answer = std::get<Answer>(entry.message);
       if (answer.request == asked.id) return answer;
     }
     return std::nullopt;

@@ -71,9 +71,8 @@ class Queue : public testing::Test {
     persister.persist(setpoint_state, Cycle{cycle});
     Outbox outbox;
     requests.answer(persister, outbox);
-    const Outbox::Queued* entry = outbox.next();
-    if (entry == nullptr) return std::nullopt;
-    return std::get<Answer>(entry->message).outcome;
+    if (outbox.all().empty()) return std::nullopt;
+    return std::get<Answer>(outbox.all().front().message).outcome;
   }
 
   const Request request = limit(1, 1000, 1020);
@@ -110,7 +109,8 @@ TEST_F(Queue, TellsTheNewestSetpoints) {
   persister.save_finished(true);
   Outbox outbox;
   requests.answer(persister, outbox);
-  const VersionedSetpoints newest = std::get<Answer>(outbox.next()->message).newest;
+  ASSERT_FALSE(outbox.all().empty());
+  const VersionedSetpoints newest = std::get<Answer>(outbox.all().front().message).newest;
   EXPECT_EQ(newest.version, setpoint_state.version);
   EXPECT_EQ(newest.setpoints.power_limit_w, 1000);
 }

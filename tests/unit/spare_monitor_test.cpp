@@ -36,7 +36,7 @@ class RestartedSpare : public testing::Test {
   SpareMonitor monitor_{monitor_node_config_of(spare, schedule_, keyring_), Incarnation{1},
                         std::array{hosted}, now_};
   ScriptedPeer replica_{hosted, Incarnation{2}, schedule_.timing_fingerprint,
-                    peers_of(here_[0], schedule_, keyring_)};
+                        peers_of(here_[0], schedule_, keyring_)};
 };
 
 TEST_F(RestartedSpare, KeepsAReplicaHoweverLongItTakesToSayThatItIsAssigned) {

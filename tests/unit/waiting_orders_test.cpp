@@ -185,7 +185,8 @@ TEST_F(AWaitingOrder, ToMoveThatThePeersChoseBeforeADrainOfAnotherReplicaIsNotNo
     heard.on_heartbeat(peer, {.healthy = true, .wanted = wanted});
   const Sample sample{now};
   const Outlook replica{
-      topology, build, node.endpoint(), node.links(), heard, persister, sample, {}, now, ClockState::synchronized, true};
+      topology, build, node.endpoint(),          node.links(), heard, persister, sample,
+      {},       now,   ClockState::synchronized, true};
   ReconfigurationPolicy policy;
   policy.on_order({wanted});
 
@@ -219,7 +220,8 @@ class AnOrderWithNoExpiry : public testing::Test {
       orders.discard_stale(arrived + cycles + wake);
       orders.forward(NodeId::replica(0, 0), state, outbox);
       orders.grow_older();
-      for (; outbox.next() != nullptr; ++count) outbox.next()->to.pop_front();
+      for (const Outbox::Queued& each : outbox.all()) count += static_cast<int>(each.to.size());
+      outbox.clear();
     }
     return count;
   }

@@ -108,8 +108,9 @@ TEST(Findings, ATurbineTakesNoTimeFromAnImpossibleDiskButKeepsItsStop) {
   const TurbineDiskState memory{
       .used = beyond_time + 1, .ceiling = beyond_time + 2, .latch = latch};
   SimulatedTurbine turbine{node_config(turbine_node_index),
-                                 {.incarnation = Incarnation{1}, .disk_state = memory}};
-  const Station station{node_config(turbine_node_index), {Incarnation{1}}, std::array<StationUnit*, 1>{&turbine}};
+                           {.incarnation = Incarnation{1}, .disk_state = memory}};
+  const Station station{
+      node_config(turbine_node_index), {Incarnation{1}}, std::array<StationUnit*, 1>{&turbine}};
   EXPECT_LT(abs(station.clock().estimate({}).time_since_epoch()), 1s);
   EXPECT_EQ(turbine.disk_state().used, Cycle{});
   EXPECT_EQ(turbine.disk_state().latch, latch);

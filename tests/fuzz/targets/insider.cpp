@@ -27,7 +27,8 @@ void add_copies(const std::vector<Action>& script, std::vector<Input>& inputs) {
       std::vector<Action> actions{script.begin(),
                                   script.begin() + static_cast<std::ptrdiff_t>(place)};
       actions.emplace_back(Wait{static_cast<std::uint16_t>((insider.now() - began) / 1us)});
-      actions.emplace_back(Forge{.from = frame.from, .to = frame.to.index, .head = frame.head(), .message = message});
+      actions.emplace_back(Forge{
+          .from = frame.from, .to = frame.to.index, .head = frame.head(), .message = message});
       inputs.push_back(input_of(actions));
     });
   }
