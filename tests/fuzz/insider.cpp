@@ -13,13 +13,11 @@ constexpr std::uint64_t sequence_stride = 1U << 16U;
 constexpr Duration cycle = Timing{}.cycle;
 constexpr Duration longest_play = 16 * cycle;
 
-Packet seal(const Header& header, Bytes message, const LinkKey& key) {
-  Packet packet(max_encoded_bytes<Header>() + message.size() + sizeof(Tag));
-  Encoder encoder{packet};
-  encoder.put(header);
-  encoder.put_raw(message);
-  encoder.put_raw(as_bytes(std::span<const std::uint8_t>{authenticate(key, encoder.bytes())}));
-  return packet;
+auto gateway_config() {
+  auto config = gateway::gateway_node_config_of(Insider::gateway_id.unit, Rig::schedule(),
+                                                Rig::site_key, os::installed_laws());
+  for (Peer& peer : config.peers) peer.sends_rows_singly = true;
+  return config;
 }
 
 Duration wrapping_sum(Duration a, Duration b) {
@@ -29,10 +27,7 @@ Duration wrapping_sum(Duration a, Duration b) {
 }  // namespace
 
 Insider::Insider(int horizon_cycles, Laws laws)
-    : rig_({}, horizon_cycles, laws),
-      gateway_(gateway::gateway_node_config_of(gateway_id.unit, Rig::schedule(), Rig::site_key,
-                                               os::installed_laws()),
-               Incarnation{1}) {
+    : rig_({}, horizon_cycles, laws), gateway_(gateway_config(), Incarnation{1}) {
   gateway_.witness() = {static_cast<GatewayIndex>(gateway_id.unit), 1};  // the rig has no other
   gateway_.witness().load({});
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
@@ -114,16 +109,19 @@ std::uint64_t Insider::delivered() const {
 
 bool Insider::pass_on(Rig::Frame& frame, const FrameObserver& observer) {
   Link& link = links_.at({frame.from, frame.to});
-  Decoder decoder{Bytes{frame.bytes}.first(frame.bytes.size() - sizeof(Tag))};
-  decoder.get(link.last);
+  PlainFrame plain = read_frame(frame.bytes).value();
+  link.last = plain.header;
+  for (const PlainRow& row : plain.rows) {
+    link.format = row.format;
+    link.head = row.head;
+  }
   link.sent = now();
   link.forged = 0;
   if (muted_.at(frame.from.index)) return false;
 
-  Header header = link.last;
-  header.sequence *= sequence_stride;
-  header.echoed_sequence /= sequence_stride;
-  frame.bytes = seal(header, decoder.rest(), link.key);
+  plain.header.sequence *= sequence_stride;
+  plain.header.echoed_sequence /= sequence_stride;
+  frame.bytes = write_frame(plain, link.key);
   const Message message = frame.message();
   overhear(frame, message);
   if (observer) observer(frame, message);
@@ -151,6 +149,7 @@ void Insider::forge(const Forge& forgery) {
 
   Header header = back.last;
   std::swap(header.from, header.to);
+  header.is_challenge = forgery.is_challenge;
   header.address = link.last.address;
   header.host = Rig::schedule().planned(forgery.from).host;
   header.incarnation =
@@ -163,7 +162,11 @@ void Insider::forge(const Forge& forgery) {
 
   Message message = forgery.message;
   if (forgery.fixes_proof) mend_proof(message, forgery.from, to);
-  deliver(to.index, seal(header, Encoded<Message>{message, header.format}.bytes(), link.key));
+  const RowHead head = forgery.head.value_or(
+      RowHead{.life = link.head.life, .lead = link.head.lead, .assignment = back.head.assignment});
+  PlainFrame frame{header};
+  if (!forgery.is_challenge) frame.rows.push_back({Rig::unit, head, message, back.format});
+  deliver(to.index, write_frame(frame, link.key));
   ++forged_;
 }
 
@@ -172,9 +175,8 @@ void Insider::overhear(const Rig::Frame& frame, const Message& message) {
   if (const auto* offer = std::get_if<BaseOffer>(&message)) {
     const auto [entry, is_new] = offered_keys_.try_emplace(hash_of(offer->state));
     if (!is_new) return;
-    entry->second = unwrap(offer->wrapped_key, offer->state.note_key, Rig::endpoint_of(frame.to),
-                           Rig::schedule().planned(frame.from))
-                        .value();
+    entry->second =
+        Rig::unwrapped(offer->wrapped_key, offer->state.note_key, frame.from, frame.to).value();
   }
   const auto* sampled = std::get_if<SampleFrame>(&message);
   if (sampled != nullptr && sampled->base) note_key_ = offered_keys_[*sampled->base];
@@ -194,18 +196,15 @@ void Insider::forge(const Note& note) {
 
 void Insider::mend_proof(Message& message, NodeId from, NodeId to) const {
   if (!from.is_replica() || !to.is_replica()) return;
-  const auto wrapped_key = [&] {
-    return wrap(note_key_, Rig::endpoint_of(from), Rig::schedule().planned(to));
-  };
   if (auto* offer = std::get_if<BaseOffer>(&message)) {
     offer->state.note_key = id_of(note_key_);
-    offer->wrapped_key = wrapped_key();
+    offer->wrapped_key = Rig::wrapped(note_key_, from, to);
   }
   if (auto* part = std::get_if<CheckpointPart>(&message)) {
     StateMachine machine{{Rig::shipped_laws()}, cycle, reference_model};
     if (!machine.restore(part->content.bytes(), part->digest, {})) part->digest = machine.digest();
     part->total_bytes = static_cast<std::uint32_t>(part->content.bytes().size());
-    part->wrapped_key = wrapped_key();
+    part->wrapped_key = Rig::wrapped(note_key_, from, to);
   }
 }
 

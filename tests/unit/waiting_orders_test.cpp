@@ -174,7 +174,7 @@ TEST_F(AWaitingOrder, ToMoveThatThePeersChoseBeforeADrainOfAnotherReplicaIsNotNo
   const NodeId self{Rig::unit, 0};
   const Topology topology{node_config_of(self, Rig::schedule(), Rig::site_key)};
   const Build build;
-  const Endpoint endpoint = Rig::endpoint_of(self);
+  const ScriptedPeer node = Rig::scripted(self);
   const Configuration wanted = view().configuration;
   GroundState state{.setpoint_state = {.configuration = wanted}};
   state.setpoint_state.configuration.assignment.hosts[0] = 99;
@@ -185,7 +185,8 @@ TEST_F(AWaitingOrder, ToMoveThatThePeersChoseBeforeADrainOfAnotherReplicaIsNotNo
     heard.on_heartbeat(peer, {.healthy = true, .wanted = wanted});
   const Sample sample{now};
   const Outlook replica{
-      topology, build, endpoint, heard, persister, sample, {}, now, ClockState::synchronized, true};
+      topology, build, node.endpoint(),          node.links(), heard, persister, sample,
+      {},       now,   ClockState::synchronized, true};
   ReconfigurationPolicy policy;
   policy.on_order({wanted});
 
@@ -219,7 +220,8 @@ class AnOrderWithNoExpiry : public testing::Test {
       orders.discard_stale(arrived + cycles + wake);
       orders.forward(NodeId::replica(0, 0), state, outbox);
       orders.grow_older();
-      for (; outbox.next() != nullptr; ++count) outbox.next()->to.pop_front();
+      for (const Outbox::Queued& each : outbox.all()) count += static_cast<int>(each.to.size());
+      outbox.clear();
     }
     return count;
   }
