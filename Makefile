@@ -29,6 +29,10 @@ STEP = scripts/step $@
 FILLER = $(STEP) nice -n 19
 SIDE_BY_SIDE = $(MAKE) --no-print-directory --jobs --keep-going --output-sync=target
 RESULTS = --output-junit $(CURDIR)/build/$@.xml --test-output-size-passed 100000 --test-output-truncation head
+ALL_RESULTS = $(patsubst %,build/test-%.xml,units sanitized fuzz realtime)
+# Steps go on after a failure, so the reasons are repeated at the end, where a reader looks first.
+FORGET_FAILURES = rm -f build/failed-steps.txt $(ALL_RESULTS)
+OR_EXPLAIN = || { cat build/failed-steps.txt 2>/dev/null; scripts/list-failed $(ALL_RESULTS); exit 1; }
 QUICK_STEPS = test-format test-journal test-links test-console lint test-layers
 
 .PHONY: programs run test suite deb bench fuzz format tidy lint clean configure everything sanitized
@@ -44,15 +48,17 @@ run: programs
 
 # Real-time tests must have the machine to themselves, so they come last and alone.
 test: test-packages
-	@$(SIDE_BY_SIDE) $(QUICK_STEPS) test-units test-deploy tidy test-sanitized test-fuzz test-builds test-mutants test-open-bugs last-release
-	@$(MAKE) --no-print-directory --jobs=1 --keep-going test-realtime
+	@$(FORGET_FAILURES)
+	@$(SIDE_BY_SIDE) $(QUICK_STEPS) test-units test-deploy tidy test-sanitized test-fuzz test-builds test-mutants test-open-bugs last-release $(OR_EXPLAIN)
+	@$(MAKE) --no-print-directory --jobs=1 --keep-going test-realtime $(OR_EXPLAIN)
 	@scripts/step test-open-bugs-alone tests/open_bugs/run --alone --seconds 90
-	@scripts/list-skipped $(patsubst %,build/test-%.xml,units sanitized fuzz realtime)
+	@scripts/list-skipped $(ALL_RESULTS)
 	@grep '^Open bugs:' build/test-open-bugs.txt || true
 	@echo "All other checks and tests passed."
 
 test-quick: test-packages
-	@$(SIDE_BY_SIDE) $(QUICK_STEPS) test-units LEAVE_OUT="realtime|model"
+	@$(FORGET_FAILURES)
+	@$(SIDE_BY_SIDE) $(QUICK_STEPS) test-units LEAVE_OUT="realtime|model" $(OR_EXPLAIN)
 	@echo "The quick checks and tests passed."
 
 suite: test-packages configure

@@ -88,5 +88,25 @@ class TheListOfSkips(unittest.TestCase):
         self.assertEqual(self.status_after("the machine withheld CPU"), 0)
 
 
+class TheListOfFailures(unittest.TestCase):
+    def test_has_each_complaint_however_much_follows_it(self):
+        with tempfile.TemporaryDirectory() as folder:
+            Path(folder, "CTestTestfile.cmake").write_text(
+                """add_test(passes echo "ValueError: harmless")
+                add_test(skips sh -c "echo no root; exit 77")
+                add_test(raises sh -c "python3 -c 'assert 0, 409'; seq 1000; exit 1")
+                add_test(ends sh -c "seq 2000; exit 1")
+                add_test(hangs sh -c "echo still waiting; exec sleep 60")
+                set_tests_properties(skips PROPERTIES SKIP_RETURN_CODE 77)
+                set_tests_properties(hangs PROPERTIES TIMEOUT 2)"""
+            )
+            subprocess.run(["ctest", "--output-junit", "step.xml"], cwd=folder, capture_output=True)
+            command = [ROOT / "scripts/list-failed", "step.xml", "never-ran.xml"]
+            listed = subprocess.check_output(command, cwd=folder, text=True)
+        self.assertRegex(listed, r"(?s)raises.*AssertionError: 409.*ends.*2000\n.*hangs")
+        self.assertNotRegex(listed, "passes|skips")
+        self.assertLessEqual(len(listed.splitlines()), 15)
+
+
 if __name__ == "__main__":
     unittest.main()
