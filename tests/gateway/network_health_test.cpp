@@ -92,7 +92,7 @@ class TwoNetworks : public testing::Test {
 
 TEST_F(TwoNetworks, ALostOneIsOneAlarmUntilItIsBack) {
   lost = 0b10;
-  run(1s);
+  run(1100ms);
   EXPECT_THAT(active_alarms(), ElementsAre("Network 1: has failed (everywhere)"));
   EXPECT_THAT(metrics(),
               HasSubstr("tidal_network_up{network=\"0\"} 1\ntidal_network_up{network=\"1\"} 0"));
@@ -101,9 +101,19 @@ TEST_F(TwoNetworks, ALostOneIsOneAlarmUntilItIsBack) {
   EXPECT_THAT(active_alarms(), IsEmpty());
 }
 
+// After a stall, busy links show the loss at once. A gateway's own links need half a second more, and
+// the next report.
+TEST_F(TwoNetworks, ALostOneIsNotBlamedOnTheLinksThatShowedItFirst) {
+  unplugged = {{"127.1.0.3", 0b10}, {"127.1.100.1", 0b10}};
+  run(700ms);
+  lost = 0b10;
+  run(700ms);
+  EXPECT_THAT(active_alarms(), ElementsAre("Network 1: has failed (everywhere)"));
+}
+
 TEST_F(TwoNetworks, FailedLinksAreOneAlarmAndEachIsNamed) {
   unplugged = {{"127.1.0.3", 0b10}, {"127.1.100.1", 0b10}, {"127.1.200.1", 0b10}};
-  run(1s);
+  run(1100ms);
   EXPECT_THAT(active_alarms(),
               ElementsAre("Network 1: has failed (first at 127.1.50.3 and 2 more)"));
   EXPECT_EQ(networks_json(snapshot().networks)[1].dump(),
@@ -113,7 +123,7 @@ TEST_F(TwoNetworks, FailedLinksAreOneAlarmAndEachIsNamed) {
 
 TEST_F(TwoNetworks, ADeadHostIsNoEvidenceAgainstEither) {
   unplugged["127.1.0.3"] = 0b01;
-  run(1s);
+  run(1100ms);
   dead_host = 2;
   run(7s);
   EXPECT_THAT(active_alarms(), ElementsAre("Host 2: lost"));

@@ -130,7 +130,8 @@ inline constexpr auto alarm_traits = std::to_array<AlarmTraits>({
      "turbines stay stopped until their locks are confirmed",
      "Bring back the gateway that is away, or have an engineer use `tidal confirm-locks`. If none "
      "is away, see to it that `tidal export-limit` is known and in force."},
-    {AlarmKind::network_failed, "network_failed", Subject::network, Priority::medium, 500ms,
+    // One link may show a loss 0.6 s before another, and the alarm's note has to account for both.
+    {AlarmKind::network_failed, "network_failed", Subject::network, Priority::medium, 1s,
      "has failed",
      "Check the cables and switches where `tidal status` says. The other network carries on there, "
      "with no backup."},
