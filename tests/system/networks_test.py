@@ -20,26 +20,37 @@ from urllib.parse import urlsplit
 from harness.bridged_site import CLONE_NEWNET, LIBC, BridgedSite, Machine, checked, ip, port_of
 from harness.client import call, tls_context
 from harness.launcher import LONG_WAIT_S, PLANT, START_LIMIT_S, wait_until
-from harness.stalls import stolen_s_by_core
+from harness.stalls import StallWitness, stolen_s_by_core
 
 TIDAL = Path(os.environ["TIDAL_BINARY_DIR"]) / "tidal"
 TURBINES = 4
-# These are right to sound once a hypervisor has withheld a core for as long as a few stops take.
-ALARMS_OF_SPEED, FEW_STOPS_S = ("low_headroom", "frequent_stops"), 0.1
+# These are right to sound once the machine has withheld a core for as long as a few stops take, or
+# as often. A stall of less than a cycle stops no turbine.
+ALARMS_OF_SPEED = "low_headroom", "frequent_stops"
+FEW_STOPS, FEW_STOPS_S, CYCLE_S = 3, 0.1, 0.01
 
 
 class OnBridges(unittest.TestCase):
     networks = 1
 
     def setUp(self) -> None:
+        self.stolen_s, self.witness = stolen_s_by_core(), StallWitness(CYCLE_S)
+        self.notices: set[str] = set()
+        self.addCleanup(self.witness.stop)
+        self.addCleanup(self.report_stalls)
         checked(LIBC.unshare(CLONE_NEWNET))
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.site = BridgedSite(TIDAL, folder, TURBINES, 3, self.networks)
-        self.stolen_s = stolen_s_by_core()
         tls_context.cache_clear()
         self.addCleanup(self.site.stop)
         self.site.start()
         self.await_service(replicas=3)
+
+    def report_stalls(self) -> None:
+        if stalls_s := self.witness.lengths_s():
+            print(f"{self.id()}: {len(stalls_s)} stalls, the longest {max(stalls_s)} s")
+        for notice in self.notices:
+            print(notice)
 
     def ask(self, *words: str) -> Any:
         status, answer = self.site.ask(*words)
@@ -116,18 +127,24 @@ class OneNetwork(OnBridges):
 class TwoNetworks(OnBridges):
     networks = 2
 
-    def is_due_to_steal(self, alarm: Any) -> bool:
-        stolen_s = stolen_s_by_core()
+    def is_due_to_the_machine(self, alarm: Any) -> bool:
+        """Steal time shows many short stalls. It misses those in which a core waits for the host's
+        memory, or is held by the kernel, and those are left to the witness."""
+        stalls_s, stolen_s = self.witness.lengths_s(), stolen_s_by_core()
         most_s = max(stolen_s[core] - self.stolen_s[core] for core in os.sched_getaffinity(0))
-        return alarm["kind"] in ALARMS_OF_SPEED and most_s >= FEW_STOPS_S
+        was_withheld = len(stalls_s) >= FEW_STOPS or max(sum(stalls_s), most_s) >= FEW_STOPS_S
+        if is_due := was_withheld and alarm["kind"] in ALARMS_OF_SPEED:
+            self.notices.add(f"NOT JUDGED: the alarm {alarm['kind']}, as the machine withheld CPU")
+        return is_due
 
     def await_alarms(self, *messages: str) -> None:
         def active() -> list[str]:
             alarms = [one for one in self.ask("alarms")["alarms"] if one["active"]]
-            return sorted(one["message"] for one in alarms if not self.is_due_to_steal(one))
+            return sorted(one["message"] for one in alarms if not self.is_due_to_the_machine(one))
 
         wait_until(lambda: active() == sorted(messages), LONG_WAIT_S, 0.1)
-        self.assertEqual(active(), sorted(messages), self.ask("status")["networks"])
+        if (shown := active()) != sorted(messages):
+            self.fail(f"the alarms are {shown}, not {messages}: {self.ask('status')['networks']}")
 
     def give_orders(self) -> None:
         """A logbook entry is saved only once it has reached the other gateway."""

@@ -22,6 +22,7 @@ import collections
 import contextlib
 import itertools
 import json
+import math
 import multiprocessing
 import os
 import signal
@@ -106,6 +107,45 @@ class StallDetector:
         """Finishes, and gives those of LONG_STALL_S on any core."""
         stalls = itertools.chain(*self.finish()["stalls"].values())
         return sorted([begin, end] for begin, end in stalls if end - begin > LONG_STALL_S)
+
+
+class StallWitness:
+    """The same sleepers, for a test that asks as it goes along. Forks, as the detector does."""
+
+    def __init__(self, shortest_s):
+        self._notes, self._stalls = multiprocessing.SimpleQueue(), []
+        self._sleepers = [
+            multiprocessing.Process(target=self._sleep_on, args=[core, shortest_s], daemon=True)
+            for core in os.sched_getaffinity(0)
+        ]
+        self._parent = os.getpid()
+        for sleeper in self._sleepers:
+            sleeper.start()
+
+    def _sleep_on(self, core, shortest_s):
+        os.sched_setaffinity(0, {core})
+        raise_priority()
+        for begin, end in late_wakes(lambda: os.getppid() != self._parent):
+            if end - begin > SLEEP_S + shortest_s:
+                self._notes.put([begin + SLEEP_S, end])
+
+    def lengths_s(self, since=0.0, until=math.inf):
+        """Of the stalls in that span. Those that overlap, on different cores, count as one."""
+        while not self._notes.empty():
+            self._stalls.append(self._notes.get())
+        merged = []
+        for begin, end in sorted(self._stalls):
+            if merged and begin < merged[-1][1]:
+                merged[-1][1] = max(merged[-1][1], end)
+            else:
+                merged.append([begin, end])
+        lengths = (min(end, until) - max(begin, since) for begin, end in merged)
+        return [round(length, 3) for length in lengths if length > 0]
+
+    def stop(self):
+        for sleeper in self._sleepers:
+            sleeper.kill()
+            sleeper.join()
 
 
 def stolen_s_by_core():
