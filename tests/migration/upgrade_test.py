@@ -15,8 +15,10 @@ from subprocess import PIPE
 
 import facts
 from facts import HOSTS, LATCHED, LOCKED, OTHER_LAW, STOPPED, TURBINES
-from harness.client import Client
+from harness.client import Client, results_of
 from harness.launcher import GATEWAYS, PLANT, ROOT, LocalArray, Site, eventually, send_signal
+
+MOST_ATTEMPTS = 3
 
 
 class StoredSite(Site):
@@ -76,20 +78,30 @@ def require_everything(client, said):
     assert len(facts.latched_stops(client)) == 1, facts.latched_stops(client)
 
 
-def require_old_orders_can_be_undone(client, said):
-    def status_of(path, turbine, token=None, **body):
-        answer = client.ask(0, path, {"turbines": [turbine]} | body, token=token)
+def order(client, path, body, token=None):
+    """The HTTP status, and the reason for a refusal. An order that a stall has let expire never
+    applies, so it is given again, as an operator would do."""
+    for _ in range(MOST_ATTEMPTS):
+        answer = client.ask(0, path, body, token=token)
         print(path, answer["status"], answer["text"])
-        return answer["status"]
+        (result,) = results_of(answer)
+        if (result["outcome"], result.get("reason")) != ("refused", "expired"):
+            break
+    return answer["status"], result.get("reason")
+
+
+def require_old_orders_can_be_undone(client, said):
+    def outcome_of(path, turbine, token=None, **body):
+        return order(client, path, {"turbines": [turbine]} | body, token)
 
     if said["turbines"]["locks"]:
         for token in next(iter(said["tokens"])), None:  # erin's session, and the site token
-            assert status_of("/setpoints", LOCKED, run=True) != 200
+            assert outcome_of("/setpoints", LOCKED, run=True) == (409, "locked")
             stop = client.get("/cycles")["known_stops"][LOCKED]
-            assert status_of("/unlock", LOCKED, token, known_stops=[stop]) == 200
-        assert status_of("/setpoints", LOCKED, run=True) == 200
-    assert status_of("/setpoints", STOPPED, run=True) == 200
-    assert status_of("/restart", LATCHED) == 200
+            assert outcome_of("/unlock", LOCKED, token, known_stops=[stop]) == (200, None)
+        assert outcome_of("/setpoints", LOCKED, run=True) == (200, None)
+    assert outcome_of("/setpoints", STOPPED, run=True) == (200, None)
+    assert outcome_of("/restart", LATCHED) == (200, None)
     eventually(lambda: not facts.latched_stops(client), "the restart")
 
 
@@ -104,7 +116,7 @@ def put_back_old_disks(array, client, stored):
         send_signal([pid], signal.SIGKILL)
         eventually(lambda: array.pids([node]) != [pid], "a new process")
     client.wait_for_service()
-    client.ask(0, "/setpoints", {"turbines": [STOPPED], "power_limit_w": 99_000})
+    order(client, "/setpoints", {"turbines": [STOPPED], "power_limit_w": 99_000})
 
     def shown_by_replicas():
         rows = client.get(f"/turbines/{STOPPED}", gateway=1)["replicas"]
