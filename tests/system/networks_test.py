@@ -4,6 +4,7 @@ A test machine may stall, so single missed cycles are left to tests/sim, and are
 A network is lost for far longer than the ride-through, so a turbine that needed it would latch.
 """
 
+import functools
 import json
 import os
 import socket
@@ -14,7 +15,7 @@ import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import Any, Callable
 from urllib.parse import urlsplit
 
 from harness.bridged_site import CLONE_NEWNET, LIBC, BridgedSite, Machine, checked, ip, port_of
@@ -28,6 +29,26 @@ TURBINES = 4
 # as often. A stall of less than a cycle stops no turbine.
 ALARMS_OF_SPEED = "low_headroom", "frequent_stops"
 FEW_STOPS, FEW_STOPS_S, CYCLE_S = 3, 0.1, 0.01
+RIDE_THROUGH_S, DATING_ERROR_S = 0.5, 0.1
+
+
+def unless_stalls_latch_stops(test: Callable[[Any], None]) -> Callable[[Any], None]:
+    """A turbine must latch its stop if the machine keeps its controllers from running. The test
+    cannot go on then, and is an expected failure of NOISE-3 (journal/bugs/noise-3.md)."""
+
+    @functools.wraps(test)
+    def judged(self: Any) -> None:
+        try:
+            test(self)
+        except AssertionError as failure:
+            if not self.have_stalls_latched_every_stop():
+                raise
+            self.notices.add(
+                f"EXPECTED FAILURE of the open bug NOISE-3, as stalls latched stops: {failure}"
+            )
+            self.skipTest("NOISE-3")
+
+    return judged
 
 
 class OnBridges(unittest.TestCase):
@@ -51,6 +72,23 @@ class OnBridges(unittest.TestCase):
             print(f"{self.id()}: {len(stalls_s)} stalls, the longest {max(stalls_s)} s")
         for notice in self.notices:
             print(notice)
+
+    def have_stalls_latched_every_stop(self) -> bool:
+        """Whether there is a latched stop, and stalls took half of each one's ride-through."""
+        url, token = self.site.access["gateways"][0], self.site.access["token"]
+        status, text = call(url, token, "/api/v1/status")
+        now_s, rows = time.monotonic(), json.loads(text)["turbines"] if status == 200 else []
+
+        def is_explained(row: Any) -> bool:
+            began_s = now_s - row["age_ms"] / 1000 - (row["cycle"] - row["stop"]["since"]) * CYCLE_S
+            stalls_s = self.witness.lengths_s(
+                began_s - DATING_ERROR_S, began_s + RIDE_THROUGH_S + DATING_ERROR_S
+            )
+            lacked_commands = row["stop"]["cause"] in ("watchdog", "no_majority")
+            return lacked_commands and sum(stalls_s) >= RIDE_THROUGH_S / 2
+
+        latched = [row for row in rows if row["state"] == "safe_stop"]
+        return bool(latched) and all(map(is_explained, latched))
 
     def ask(self, *words: str) -> Any:
         status, answer = self.site.ask(*words)
@@ -78,6 +116,7 @@ class OnBridges(unittest.TestCase):
 
 
 class OneNetwork(OnBridges):
+    @unless_stalls_latch_stops
     def test_a_short_loss_of_carrier_is_ridden_through(self) -> None:
         for machines in [PLANT], self.site.hosts[:2]:
             before = self.summary()["released_stops"]
@@ -166,6 +205,7 @@ class TwoNetworks(OnBridges):
         missed = self.summary()["missed_cycles"] - missed
         print(f"network {network}: alarm after {raised_ms - began_ms:.0f} ms, {missed} missed")
 
+    @unless_stalls_latch_stops
     def test_either_may_be_lost_also_with_a_host_dead(self) -> None:
         self.lose(0)
         self.lose(1)
@@ -177,6 +217,7 @@ class TwoNetworks(OnBridges):
             self.lose(1, "Host 1: lost")
             self.await_service(replicas=2)
 
+    @unless_stalls_latch_stops
     def test_a_host_starts_without_its_first_address_and_its_link_is_named(self) -> None:
         host = ("host", 2)
         self.site.terminate(host)
@@ -211,6 +252,7 @@ class TwoNetworks(OnBridges):
             ip(f"address add {address}")
         self.assertTrue(wait_until(lambda: is_in_touch(urls[1]), LONG_WAIT_S, 0.1))
 
+    @unless_stalls_latch_stops
     def test_fragments_that_one_loses_do_not_keep_out_those_of_the_other(self) -> None:
         for machine in self.site.addresses:
             with self.site.inside(machine):
@@ -228,6 +270,7 @@ class TwoNetworks(OnBridges):
         # By default, Linux would keep them for 30 s.
         self.assertTrue(wait_until(lambda: self.summary().get("commanded") == TURBINES, 15, 0.1))
 
+    @unless_stalls_latch_stops
     def test_a_plant_that_only_fails_to_receive_is_noticed(self) -> None:
         rules = "table ip deaf { chain in { type filter hook input priority 0; iif eth1 drop; }; }"
         with self.site.inside(PLANT):
