@@ -31,3 +31,28 @@ to 0.48 s. That is the likely cause, but not proven. The builds' files are now s
 |---|---|---|---|
 | `PromisesHoldThroughReconfiguration`, in `majority_behind_each` | It killed a host just after its evacuation, and did not tell the judge, as it does of every other kill of a machine | All of that host's records ended at cycle 499, though its replicas voted until 501. `tidal check` found P1 held | The judge takes the second before that kill as possibly unwritten, but only for pairs that include a replica from that host. It excuses no missed cycle |
 | `RealTurbinesAreDrivenThroughTheirPlcs` | It sent its one restart as soon as `untested` showed, which can be before the unit decides cycles | Without its pause between polls, that restart was refused with `no_majority` in eight runs of eight | It first waits for a whole unit |
+
+## The networks' test on a fresh machine
+
+`system.EitherOfTwoRealNetworksMayFail` failed once in CI on a fresh virtual machine, and its output was not kept. **We do not know which of
+the causes below it was.** It passed 15 runs of 15 on a quiet machine, and 6 of 6 with everything paused now and then for up to 0.3 s.
+We then paused some of its processes, froze its disk and took its cores, and it failed in these ways.
+
+| Failure | Cause | How we know | Change |
+|---|---|---|---|
+| The alarm blamed a few machines for a whole network | **The product.** A link counts as silent half a second after its first missed frame, and the alarm waited just as long before it fixed its note. After a stall, busy links show the loss at once. A gateway's links, which had yet to miss a report, need 0.6 s more | A pause of 0.4 to 1.2 s within 0.1 s of the loss gave the wrong note 10 times in 25, and later pauses never in 17 | The alarm waits a second. The same pauses gave the right note 21 times in 21. It comes after 1.1 to 1.6 s, and two are promised |
+| `frequent_stops` sounded | The test allowed that alarm only after 0.1 s of steal on one core. But three stalls of 40 ms on different cores rightly raise it, and not every stall counts as steal | Pausing a third of the processes for 10 to 100 ms every 3 s failed 3 runs of 3 | It also asks sleepers above every node's priority. Pauses of the hosts alone, which the sleepers do not share, still fail it |
+| Turbines latched their stops | P6 demands that once a unit has had no majority for half a second | Stalls of up to 0.39 s, longer than any that we had injected, failed all six runs that were under way, two of them of the last release | It is an expected failure of [NOISE-3](bugs/noise-3.md), as in the drills, but only if the sleepers saw stalls in half of each latched stop's ride-through. A pause of two hosts alone still fails it |
+| An order expired | Every write to the disk was blocked for 1.5 s at a time | Blocking it for 0.4 or 0.7 s did no harm | None |
+
+**Wrong guesses.** We suspected the test's single looks at the status and the metrics, and a slow `ip` that takes the links down one by one.
+All 2,400 looks of each kind were right, and `ip` took at most 23 ms.
+
+**Tests changed.** Three tests in `tests/gateway/network_health_test.cpp` run for 1.1 s in place of one, for the alarm's new delay.
+
+**`ASiteKeepsEverything`** passed 32 runs, quiet, with pauses and with a freezing disk. It failed only once each process was paused a third of the
+time, for up to 0.15 s. Its orders were then rightly refused as `expired` or `no_majority`, which fits the one earlier failure, though
+we have no record of that answer. Such an order never applies, so the test gives it again, at most twice. In return a locked turbine must
+now be refused as `locked`, where any failure used to pass. Pauses that latch a stop still fail the test.
+
+A failed `make test` now ends with a few lines from each failed test (`scripts/list-failed`), so that the next such failure can be read.

@@ -10,6 +10,6 @@
 
 **Fix:** In part, by those. No program can vote while two of its three replicas have no core, and P4 assumes that they run on time. The records [tell the machine's lateness from the system's](noise-2.md), and `tidal drill` does not pass such a run. A test whose only breaches are of service, and whose own records put each down to the machine, is an expected failure of this bug ([LISTED-58](listed-58.md)). It says so, and ctest lists it as skipped. A breach of safety, missing evidence, a stop that was held though its majority was back, or a breach of service on a quiet machine still fails it. The simulated twin of each drill excuses nothing.
 
-**Test:** `tests/open_bugs/stress/overload_outlasts_its_cause.py`, and the drills in `tests/system/drills`, as expected failures on such a machine. `LateNodes.*` and `Starvation` in `tests/system/judge_test.py` hold the rule.
+**Test:** `tests/open_bugs/stress/overload_outlasts_its_cause.py`, the drills in `tests/system/drills` and `tests/system/networks_test.py`, as expected failures on such a machine. `LateNodes.*` and `Starvation` in `tests/system/judge_test.py` hold the rule.
 
 **Cost:** none

@@ -101,8 +101,8 @@ TEST_F(TwoNetworks, ALostOneIsOneAlarmUntilItIsBack) {
   EXPECT_THAT(active_alarms(), IsEmpty());
 }
 
-// After a stall, busy links show the loss at once. A gateway's own links need half a second more, and
-// the next report.
+// After a stall, busy links show the loss at once. A gateway's own links need half a second more,
+// and the next report.
 TEST_F(TwoNetworks, ALostOneIsNotBlamedOnTheLinksThatShowedItFirst) {
   unplugged = {{"127.1.0.3", 0b10}, {"127.1.100.1", 0b10}};
   run(700ms);

@@ -79,14 +79,15 @@ def require_everything(client, said):
 
 
 def order(client, path, body, token=None):
-    """The HTTP status, and the reason for a refusal. An order that a stall has let expire never
-    applies, so it is given again, as an operator would do."""
+    """The HTTP status, and the reason for a refusal. An order that is refused because of a stall
+    never applies, so it is given again, as an operator would do."""
     for _ in range(MOST_ATTEMPTS):
         answer = client.ask(0, path, body, token=token)
         print(path, answer["status"], answer["text"])
         (result,) = results_of(answer)
-        if (result["outcome"], result.get("reason")) != ("refused", "expired"):
+        if result["outcome"] != "refused" or result["reason"] not in ("expired", "no_majority"):
             break
+        client.wait_for_service()
     return answer["status"], result.get("reason")
 
 
