@@ -45,6 +45,8 @@ We then paused some of its processes, froze its disk and took its cores, and it 
 | Turbines latched their stops | P6 demands that once a unit has had no majority for half a second | Stalls of up to 0.39 s, longer than any that we had injected, failed all six runs that were under way, two of them of the last release | It is an expected failure of [NOISE-3](bugs/noise-3.md), as in the drills, but only if the sleepers saw stalls in half of each latched stop's ride-through. A pause of two hosts alone still fails it |
 | An order expired | Every write to the disk was blocked for 1.5 s at a time | Blocking it for 0.4 or 0.7 s did no harm | None |
 
+Such stalls also come unasked. In one later run, with nothing injected, the sleepers saw 23 of up to 0.23 s, and `low_headroom` sounded.
+
 **Wrong guesses.** We suspected the test's single looks at the status and the metrics, and a slow `ip` that takes the links down one by one.
 All 2,400 looks of each kind were right, and `ip` took at most 23 ms.
 
