@@ -63,8 +63,11 @@ A cold start has to know whether there was such a state. On the unit's disks tha
 turbine keeps that bit with its proof, whose loss latches a stop anyway. A parked turbine therefore still comes back from a power cut by itself.
 
 The price is that a generating one does not. `scenarios/own-library.toml` expected no latched stop after its power cut, which is this very bug. It now has an operator restart the turbines, and
-its test demands exactly one stop for each, for `state_lost`. The open case, which killed the plant in two ways under ROSCO, passes. It gave way to
+its test demands exactly one stop for each, for `state_lost`. `bench/scenarios/rosco-power-cut.toml` and `a_copied_library_outlasts_a_power_cut` gained the same restart,
+and the audit under a library allows that one fault once two of the unit's replicas have been killed. The open case, which killed the plant in two ways under ROSCO, passes. It gave way to
 `Libraries.ThatHaveBegunToShutDownStayDownThroughAnyNewRun`, which has those two and six more ways to begin a run, under a library that parks at 70°.
+
+Before this, three drills of `rosco-power-cut` left 183,073, 139,455 and 141,630 cycles per million unserved, and latched 23, 0 and 0 turbines. Those figures no longer hold, and have left the manual.
 
 An engineer's switch of law still erases a library unchecked. It is a person's order to be rid of that library.
 

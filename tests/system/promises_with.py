@@ -25,7 +25,7 @@ from harness.async_site import AsyncSite, CannotSetUp, need, now
 from harness.audit import enter_own_network
 from harness.launcher import PLANT, ROOT, eventually
 from judge.promise_forgeries import FORGERIES, rows
-from judge.promises import STALE_S, check, locked_spans, unless
+from judge.promises import KILLS, STALE_S, check, locked_spans, unless
 from judge.timeline import Run
 from real_turbine_test import BRAKED_AT_SPEED, Device, pass_proof_tests
 
@@ -132,13 +132,16 @@ def record_more(flags: argparse.Namespace, folder: Path) -> dict[str, Any]:
 
 
 def the_library_stays_and_never_fails(run: Any, turbine: Any) -> Iterator[Any]:
-    """A unit with old disks may show another law, but only while it is held."""
+    """A unit with old disks may show another law, but only while it is held. A library's state is
+    lost only in a cold start, for which two replicas at least must have been killed."""
     for call, row in turbine.readings:
         is_witnessed = not any(begin < call["got"] for begin, _ in run.ledger_losses)
         is_kept = is_witnessed or turbine.is_comparable(run.begin, call["got"])
         if "law" in row and call["sent"] > run.begin and is_kept:
             is_wrong = row["law"] != LAW and row["state"] in ("starting", "generating")
-            yield unless(not is_wrong and not row.get("law_fault"), call["sent"], lambda: str(row))
+            killed = sum(bool(run.hit(turbine.number, 0, call["got"], KILLS, n)) for n in range(3))
+            is_sound = row.get("law_fault") in (None, "state_lost" if killed >= 2 else None)
+            yield unless(not is_wrong and is_sound, call["sent"], lambda: str(row))
 
 
 def nothing_moves_until_the_first_restart(run: Any, turbine: Any) -> Iterator[Any]:
