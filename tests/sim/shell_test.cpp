@@ -32,7 +32,6 @@ class Sleeper final : public SimulatedProcess {
   }
   std::optional<Datagram> transmit(LocalTime /*now*/) override { return std::nullopt; }
   void record_log_entries() override {}
-  [[nodiscard]] const ArrayClock* clock() const override { return nullptr; }
   [[nodiscard]] const Traffic* traffic() const override { return nullptr; }
 };
 

@@ -9,7 +9,7 @@
 //   sleep until wake.at or, if wake.on_datagram, until a datagram arrives
 //
 // A unit's time is its node's clock plus the unit's lead. `for_each_unit` calls its argument with
-// the NodeId and the lead of each, so that the shell can record every unit's own time.
+// the NodeId of each unit's part, and `stamp_of` gives that part's time for the shell to record.
 #pragma once
 
 #include <concepts>

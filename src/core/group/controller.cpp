@@ -153,7 +153,8 @@ Controller::Controller(const Controller& other)
                                                   .has_had_turn = theirs.has_had_turn,
                                                   .slow_passes = theirs.slow_passes,
                                                   .breaks = theirs.breaks,
-                                                  .rebuild_at = theirs.rebuild_at});
+                                                  .rebuild_at = theirs.rebuild_at,
+                                                  .lead_proof = theirs.lead_proof});
     member.origin = std::make_shared<Origin>(*theirs.origin);
     if (member.is_saving) saves_.push_back({member.id.unit, &member.origin->saving});
     if (!theirs.replica) continue;
@@ -172,6 +173,7 @@ void Controller::rebuild(Member& member, LocalTime now) {
   const UnitStart& unit = origin.start;
   ensure(!unit.disk || Origin::checksum_of(*unit.disk) == origin.disk_checksum,
          "the copy of a replica's saved state is corrupt");
+  member.lead_proof = {};
   // The replica counts its own lives in the lower half.
   const std::uint64_t life = std::uint64_t{origin.rebuilds++} << 32U;
   use(member, [&] {
@@ -239,6 +241,7 @@ void Controller::receive(Bytes bytes, LocalTime arrived, SilentNetworks silent) 
       voters |= replica->receive(*row, arrival, silent, links_);
       take_note_of(*member);
     });
+    note_lead(*member, *row, arrived);
   }
   if (reads_clock_of(*frame, arrived)) clock_.observe(*frame, arrived);
   // A peer that voted in the last cycle was synchronized then, or it would have been silent.
@@ -246,6 +249,23 @@ void Controller::receive(Bytes bytes, LocalTime arrived, SilentNetworks silent) 
     if (voters[peer])
       clock_.assume_synchronized({self_.unit, peer}, arrived - timetable_.timing.cycle);
   }
+}
+
+void Controller::note_lead(Member& member, const Row& row, LocalTime arrived) {
+  const Delivery& frame = row.delivery;
+  const bool is_peers = frame.from.is_replica() && member.hosts[frame.from.index] == frame.host;
+  if (frame.overtaken || !(is_peers || frame.from.is_turbine())) return;
+  member.lead_proof.note(member.lead, row.head.lead, frame.from.is_turbine(), arrived);
+}
+
+ClockState Controller::state_for(const Member& member, ClockState of_node, LocalTime now) const {
+  const bool knows_lead = member.replica && member.lead_proof.holds(now, timetable_.timing.cycle);
+  return knows_lead ? of_node : std::min(of_node, ClockState::unsynchronized);
+}
+
+Stamp Controller::stamp_of(TurbineId unit, LocalTime now) const {
+  const auto member = std::ranges::find(members_, NodeId{unit, self_.index}, &Member::id);
+  return {clock_.estimate(now) + member->lead, state_for(*member, clock_.state(now), now)};
 }
 
 // A host that only offers itself for a seat has no part in the group's time.
@@ -348,11 +368,13 @@ void Controller::finish_saves(bool synced) {
 
 // A replica is built anew only once its last save has ended. That save may yet be answered for, so
 // the next replica must begin with it.
-void Controller::serve(Member& member, const Moment& moment) {
+void Controller::serve(Member& member, const Moment& of_node) {
+  Moment moment = of_node;
   if (awaken(member) == nullptr && !member.is_saving && moment.now >= member.rebuild_at) {
     rebuild(member, moment.now);
   }
   if (!member.replica) return;
+  moment.state = state_for(member, of_node.state, of_node.now);
   Replica& replica = *member.replica;
   const DiskState* state = nullptr;
   const bool has_advanced = use(member, [&] {

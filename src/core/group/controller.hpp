@@ -17,6 +17,7 @@
 #include <utility>
 #include <vector>
 
+#include "core/group/lead_proof.hpp"
 #include "core/group/seat_clocks.hpp"
 #include "core/group/unit_watch.hpp"
 #include "core/link/node_links.hpp"
@@ -63,8 +64,9 @@ class Controller {
   std::optional<Datagram> transmit(LocalTime now);
   void take_log_entries(const auto& record);
   void for_each_unit(const auto& visit) const {
-    for (const Member& member : members_) visit(member.id, member.lead);
+    for (const Member& member : members_) visit(member.id);
   }
+  [[nodiscard]] Stamp stamp_of(TurbineId unit, LocalTime now) const;
   [[nodiscard]] const ArrayClock& clock() const { return clock_; }
   [[nodiscard]] const Traffic& traffic() const { return links_.traffic(); }
   // Call between wakes. A unit that is no longer listed has been retired.
@@ -120,6 +122,7 @@ class Controller {
     std::uint8_t slow_passes = 0;  // for which it is still to go after the others
     std::uint8_t breaks = 0;       // of invariants, lately
     LocalTime rebuild_at = LocalTime::min();
+    LeadProof lead_proof{};
     bool is_joining = true;  // these four are as of its last use
     bool is_active = false;  // assigned or learning
     UnitHosts hosts{};
@@ -140,10 +143,12 @@ class Controller {
   static void take_note_of(Member& member);
   static void seal(Member& member);
   bool reads_clock_of(const Delivery& frame, LocalTime arrived);
+  static void note_lead(Member& member, const Row& row, LocalTime arrived);
+  [[nodiscard]] ClockState state_for(const Member& member, ClockState of_node, LocalTime now) const;
   Moment keep_time(LocalTime now);
   void finish_saves(bool synced);
   bool serve_in_order(const Moment& moment);
-  void serve(Member& member, const Moment& moment);
+  void serve(Member& member, const Moment& of_node);
   void send_time(const Moment& moment);
   [[nodiscard]] bool is_idle() const;
   [[nodiscard]] Wake next_wake(const Moment& moment) const;

@@ -32,7 +32,7 @@ Station::Station(const NodeConfig& config, const StationStart& start,
              latest_of(turbines, &StationUnit::floor), start.sync),
       wake_(start.now) {}
 
-StationUnit* Station::turbine_of(TurbineId unit) {
+StationUnit* Station::turbine_of(TurbineId unit) const {
   const auto unit_of = [](const StationUnit* turbine) { return turbine->links().unit(); };
   const auto found = std::ranges::lower_bound(turbines_, unit, {}, unit_of);
   return found != turbines_.end() && unit_of(*found) == unit ? *found : nullptr;
@@ -72,6 +72,10 @@ Wake Station::advance(LocalTime now) {
   wake_ = moment.state == ClockState::cold ? now + cycle_length
                                            : clock_.when(timetable_.start_of(cycle + 1));
   return {wake_};
+}
+
+Stamp Station::stamp_of(TurbineId unit, LocalTime now) const {
+  return {clock_.estimate(now) + turbine_of(unit)->links().lead(), clock_.state(now)};
 }
 
 std::optional<Datagram> Station::transmit(LocalTime now) {

@@ -45,10 +45,9 @@ class Station {
     }
   }
   void for_each_unit(const auto& visit) const {
-    for (const StationUnit* turbine : turbines_) {
-      visit(NodeId::turbine(turbine->links().unit()), turbine->links().lead());
-    }
+    for (const StationUnit* turbine : turbines_) visit(NodeId::turbine(turbine->links().unit()));
   }
+  [[nodiscard]] Stamp stamp_of(TurbineId unit, LocalTime now) const;
   [[nodiscard]] const ArrayClock& clock() const { return clock_; }
   [[nodiscard]] const Traffic& traffic() const { return links_.traffic(); }
   // A turbine that is no longer listed has been retired, and is never woken again.
@@ -60,7 +59,7 @@ class Station {
  private:
   Station(const Station&) = default;
 
-  StationUnit* turbine_of(TurbineId unit);
+  [[nodiscard]] StationUnit* turbine_of(TurbineId unit) const;
 
   Timetable timetable_;
   NodeLinks links_;

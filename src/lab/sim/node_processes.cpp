@@ -39,7 +39,7 @@ bool ControllerProcess::finds_memory_corrupt() {
   if (flips_.empty()) return false;
   const Hash at_sleep = controller_->checksum();
   std::vector<NodeId> parts;
-  for_each_unit([&](NodeId part, Duration /*lead*/) { parts.push_back(part); });
+  for_each_unit([&](NodeId part) { parts.push_back(part); });
   for (const auto [unit, bit] : std::exchange(flips_, {})) {
     controller_->flip_state_bit(unit, bit, true);
     units_[unit - id().unit].may_be_corrupt = true;

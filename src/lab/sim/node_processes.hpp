@@ -58,7 +58,9 @@ class ControllerProcess final : public SimulatedProcess {
   std::optional<Datagram> transmit(LocalTime now) override { return controller_->transmit(now); }
   void record_log_entries() override;
   void for_each_unit(const UnitVisitor& visit) const override { controller_->for_each_unit(visit); }
-  [[nodiscard]] const ArrayClock* clock() const override { return &controller_->clock(); }
+  [[nodiscard]] Stamp stamp_of(TurbineId unit) const override {
+    return controller_->stamp_of(unit, local_now());
+  }
   [[nodiscard]] const Traffic* traffic() const override { return &controller_->traffic(); }
 
   void on_frames_sealed() override;
@@ -108,7 +110,9 @@ class StationProcess final : public SimulatedProcess {
   std::optional<Datagram> transmit(LocalTime now) override { return station_->transmit(now); }
   void record_log_entries() override;
   void for_each_unit(const UnitVisitor& visit) const override { station_->for_each_unit(visit); }
-  [[nodiscard]] const ArrayClock* clock() const override { return &station_->clock(); }
+  [[nodiscard]] Stamp stamp_of(TurbineId unit) const override {
+    return station_->stamp_of(unit, local_now());
+  }
   [[nodiscard]] const Traffic* traffic() const override { return &station_->traffic(); }
 
   void serve_only(std::span<const NodeConfig> configs);
@@ -173,7 +177,6 @@ class GatewayProcess final : public SimulatedProcess {
   Wake advance(LocalTime now) override;
   std::optional<Datagram> transmit(LocalTime now) override { return gateway_->transmit(now); }
   void record_log_entries() override;
-  [[nodiscard]] const ArrayClock* clock() const override { return nullptr; }
   [[nodiscard]] const Traffic* traffic() const override { return &gateway_->traffic(); }
 
   [[nodiscard]] gateway::GatewayNodeConfig node_config() const;
@@ -207,7 +210,6 @@ class MonitorProcess final : public SimulatedProcess {
   Wake advance(LocalTime now) override;
   std::optional<Datagram> transmit(LocalTime now) override { return monitor_->transmit(now); }
   void record_log_entries() override {}
-  [[nodiscard]] const ArrayClock* clock() const override { return nullptr; }
   [[nodiscard]] const Traffic* traffic() const override { return nullptr; }
 
   [[nodiscard]] MonitorNodeConfig node_config() const;

@@ -116,15 +116,15 @@ void SimulatedProcess::set_drift(double ppm) {
 }
 
 void SimulatedProcess::record_clock() {
-  if (!is_alive() || clock() == nullptr) return;
-  const Stamp stamp = clock()->stamp(local_now());
-  for_each_unit([&](NodeId part, Duration lead) {
-    record(part, ClockProbe{stamp.time + lead, stamp.state});
+  if (!is_alive()) return;
+  for_each_unit([this](NodeId part) {
+    const Stamp stamp = stamp_of(part.unit);
+    record(part, ClockProbe{stamp.time, stamp.state});
   });
 }
 
 void SimulatedProcess::record_for_each_unit(const Record& what) {
-  for_each_unit([&](NodeId part, Duration /*lead*/) { record(part, what); });
+  for_each_unit([&](NodeId part) { record(part, what); });
 }
 
 void SimulatedProcess::record_traffic() {

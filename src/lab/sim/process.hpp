@@ -65,7 +65,7 @@ class SimulatedProcess : public FrameReceiver, private EventHandler, private Cor
  protected:
   enum class LoopStep : std::uint8_t { wake, advance, seal, send };
 
-  using UnitVisitor = std::function<void(NodeId part, Duration lead)>;
+  using UnitVisitor = std::function<void(NodeId part)>;
 
   // The interface to the node that the process runs.
   virtual void boot(DiskFate disk) = 0;
@@ -79,7 +79,7 @@ class SimulatedProcess : public FrameReceiver, private EventHandler, private Cor
   virtual void record_log_entries() = 0;
   virtual void for_each_unit(const UnitVisitor& /*visit*/) const {}
   virtual void prefetch_node(LoopStep /*next*/) const {}  // only while it is alive
-  [[nodiscard]] virtual const ArrayClock* clock() const = 0;
+  [[nodiscard]] virtual Stamp stamp_of(TurbineId /*unit*/) const { return {}; }
   [[nodiscard]] virtual const Traffic* traffic() const = 0;  // null if it goes unrecorded
 
   // Gives the process's port the links of a config, on that config's way to the node.

@@ -126,7 +126,7 @@ class HostedController {
       for (const Region region : sealed_) prefetch_lines(region);
       const Duration queued = call->age(true_now());
       if (checksum_of(sealed_) != checksum_at_sleep_) {
-        controller_.for_each_unit([this](NodeId id, Duration) {
+        controller_.for_each_unit([this](NodeId id) {
           shell_.record_of(id, true_now(), Event{{}, EventKind::corrupt, id.index});
         });
         break;
@@ -205,7 +205,7 @@ class HostedController {
   void record_lateness(const WakeCall& call, Duration queued) {
     const auto record = [this](TrueTime at, const std::optional<LateWake>& late) {
       if (!late) return;
-      controller_.for_each_unit([&](NodeId id, Duration) { shell_.record_of(id, at, *late); });
+      controller_.for_each_unit([&](NodeId id) { shell_.record_of(id, at, *late); });
     };
     const TrueTime now = true_now();
     record(call.sent_at, lateness_.note_sending(call.sent_at, now));

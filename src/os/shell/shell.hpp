@@ -70,7 +70,8 @@ class NodeShell {
  private:
   void record_log_entries(Node auto& node) {
     node.take_log_entries([this](NodeId part, const auto& entry) {
-      std::visit([this, part](const auto& chosen) { record_of(part, advanced_at_, chosen); }, entry);
+      std::visit([this, part](const auto& chosen) { record_of(part, advanced_at_, chosen); },
+                 entry);
     });
   }
 
@@ -79,10 +80,9 @@ class NodeShell {
   void record_measurements(Node auto& node, TrueTime woke) {
     for (skip_old_probes(woke); next_probe_ <= woke; next_probe_ += clock_probe_period) {
       const LocalTime then = oscillator_.read(next_probe_);
-      const ArrayTime time = node.clock().estimate(then);
-      const ClockState state = node.clock().state(then);
-      node.for_each_unit([&](NodeId part, Duration lead) {
-        record_of(part, next_probe_, ClockProbe{time + lead, state});
+      node.for_each_unit([&](NodeId part) {
+        const Stamp stamp = node.stamp_of(part.unit, then);
+        record_of(part, next_probe_, ClockProbe{stamp.time, stamp.state});
       });
       // A drill finds the busiest 100 ms from these.
       if (controls_ != nullptr || next_probe_.time_since_epoch() % totals_period == 0ns) {
