@@ -29,7 +29,7 @@ const Schedule& one_group() {
   return planned;
 }
 
-// A group, a gateway's links to it, and the last that each unit has sent.
+// A group, a gateway's links to it, and the last that each unit has sent. No unit's cycles may go back.
 struct WatchedGroup {
   void run(Duration span, const Rig::Network& network = Rig::delivers) {
     for (; span > 0ms; span -= 1ms) {
@@ -51,8 +51,10 @@ struct WatchedGroup {
         answers.emplace_back(read->from, *answer);
     }
     const std::optional<PlainRow> row = frame.row();
-    if (const auto* sampled = row ? std::get_if<SampleFrame>(&row->message) : nullptr)
+    if (const auto* sampled = row ? std::get_if<SampleFrame>(&row->message) : nullptr) {
+      EXPECT_GE(sampled->sample.cycle, cycle(row->unit)) << "the time of unit " << row->unit;
       samples.at(row->unit) = *sampled;
+    }
   }
 
   void tell(TurbineId unit, const Message& message) {
@@ -89,6 +91,11 @@ class AGroup : public testing::Test, protected WatchedGroup {
   AGroup() : WatchedGroup(running_group()) {}
 
   void start_again() { static_cast<WatchedGroup&>(*this) = running_group(); }
+
+  void run_until_saving(ReplicaIndex index, bool wanted) {
+    for (int ms = 0; ms < 200 && rig.is_saving(index) != wanted; ++ms) run(1ms);
+    ASSERT_EQ(rig.is_saving(index), wanted);
+  }
 
   Incarnation incarnation(ReplicaIndex index, TurbineId unit) {
     return rig.controller(index).replica(unit)->incarnation();
@@ -131,8 +138,8 @@ class AGroup : public testing::Test, protected WatchedGroup {
 TEST_F(AGroup, GivesEachUnitItsOwnOrdersAndSavesThemWithOneSync) {
   rig.slow_disk(0, 30ms);
   for (TurbineId unit = 0; unit < units; ++unit) order(unit, 100'000 + unit);
-  while (!rig.is_saving(0)) run(1ms);
-  while (rig.is_saving(0)) run(1ms);
+  run_until_saving(0, true);
+  run_until_saving(0, false);
   for (TurbineId unit = 0; unit < units; ++unit) {
     EXPECT_EQ(limit_on_disk(0, unit), 100'000 + unit);
     expect_undisturbed(unit);
@@ -155,7 +162,7 @@ TEST_F(AGroup, AnswersForNoUnitOfASaveThatIsStillUnderWayOrHasFailed) {
 TEST_F(AGroup, SavesAnOrderThatComesDuringAnotherUnitsSaveOnlyAfterThat) {
   rig.slow_disk(0, 100ms);
   order(0, 100'000);
-  while (!rig.is_saving(0)) run(1ms);
+  run_until_saving(0, true);
   order(victim, 200'000);
   for (int ms = 0; ms < 400; ++ms) {
     run(1ms);
@@ -198,7 +205,7 @@ TEST_F(AGroup, BuildsAReplicaAnewWithAllThatItsDiskHasOrIsAboutToHave) {
     start_again();
     rig.slow_disk(1, 50ms);
     order(victim, 123'000);
-    while (!rig.is_saving(1)) run(1ms);
+    run_until_saving(1, true);
     if (!is_during_save) run(200ms);
     ASSERT_EQ(limit_on_disk(1, victim) != 123'000, is_during_save);
     flip_a_bit_of_the_victim(1);
@@ -254,8 +261,9 @@ TEST_F(AGroup, LetsNoVoteOfAnEarlierLifeIntoTheLog) {
 // The victim's replicas restart in turn, while its rows are lost, from disks that are hours ahead.
 class AGroupAfterALeap : public AGroup {
  protected:
+  static bool loses_the_victim(const Rig::Frame& frame) { return !frame.is_of(victim); }
+
   void SetUp() override {
-    const auto loses_the_victim = [](const Rig::Frame& frame) { return !frame.is_of(victim); };
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
       rig.disk(index, victim).value().setpoint_state.newest_start = ahead;
       rig.restart(index, true);
@@ -278,14 +286,25 @@ TEST_F(AGroupAfterALeap, KeepsEachUnitsTimeThroughARestartOfTheStation) {
   for (const bool keeps_disk : {true, false}) {
     static_cast<WatchedGroup&>(*this) = leapt;
     rig.restart(turbine_node_index, keeps_disk);
-    run(4s, [&](const Rig::Frame& /*frame*/) {
-      EXPECT_GE(cycle(victim), leapt.cycle(victim)) << keeps_disk;
-      return true;
-    });
+    run(4s);
     for (TurbineId unit = 0; unit < units; ++unit) {
       EXPECT_LE(std::abs(cycle(unit) - leapt.cycle(unit) - 400), 1) << unit << ' ' << keeps_disk;
       expect_three_votes(unit);
     }
+  }
+}
+
+TEST_F(AGroupAfterALeap, GoesByTheTurbinesDiskIfEveryReplicaHasLostTheLead) {
+  const WatchedGroup leapt = *this;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    rig.disk(index, victim).reset();
+    rig.restart(index, true);
+    run(1s, loses_the_victim);
+  }
+  rig.restart(turbine_node_index, true);
+  run(4s);
+  for (TurbineId unit = 0; unit < units; ++unit) {
+    EXPECT_LE(std::abs(cycle(unit) - leapt.cycle(unit) - 700), 1) << unit;
   }
 }
 
@@ -299,14 +318,12 @@ TEST_F(AGroupAfterALeap, TellsARestartedReplicaOfTheLead) {
 }
 
 TEST_F(AGroupAfterALeap, UsesNoCycleTwiceAfterAPowerCut) {
-  const Cycle last = cycle(victim);
   for (const bool keeps_disk : {true, false}) {
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) rig.restart(index, true);
     rig.restart(turbine_node_index, keeps_disk);
-    run(8s, [&](const Rig::Frame& /*frame*/) {
-      EXPECT_GE(cycle(victim), last) << keeps_disk;
-      return true;
-    });
+    const Cycle last = cycle(victim);
+    run(8s);
+    EXPECT_GT(cycle(victim), last);
     for (TurbineId unit = 0; unit < units; ++unit) expect_three_votes(unit);
   }
 }
