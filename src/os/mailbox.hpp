@@ -8,7 +8,8 @@
 // Answers that wait for a save are posted later, by the thread that saves, and need no wake.
 //
 // There are two inboxes, so the lane can fill one while the replica reads the other, and never has
-// to wait. Each buffer is filled from its start, so a usual wake touches only its first lines.
+// to wait. Each buffer is filled from its start, so a usual wake touches only its first lines,
+// and the room that only a large group needs costs a small one no memory.
 //
 // A faulty replica may write anything here, at any time. So the lane keeps its own copy of all that
 // it relies on, and checks whatever it reads. The supervisor owns the memory, and either side may
@@ -55,7 +56,7 @@ struct SealedFrame {
 
 struct alignas(4096) Mailbox {
   static constexpr std::size_t inbox_room = 2 * LaneSchedule::bytes_per_cycle;
-  static constexpr std::size_t released_room = LaneSchedule::bytes_per_cycle / 2;
+  static constexpr std::size_t released_room = LaneSchedule::most_bytes_per_cycle / 2;
   // Not zero, so that a mailbox that has been wiped does not show it.
   static constexpr std::uint64_t asleep = 0x7065'656c'7361;
 
@@ -77,7 +78,7 @@ struct alignas(4096) Mailbox {
   std::atomic<std::uint32_t> held_bytes;  // of frames that wait for a save
   std::atomic<std::uint32_t> released_bytes;
 
-  std::array<std::byte, LaneSchedule::bytes_per_cycle> outbox;
+  std::array<std::byte, LaneSchedule::most_bytes_per_cycle> outbox;
   std::array<std::array<std::byte, inbox_room>, 2> inboxes;
   std::array<std::byte, released_room> released;
 

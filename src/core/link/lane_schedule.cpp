@@ -51,7 +51,8 @@ void LaneSchedule::note_asleep(Place place, LocalTime at, LocalTime latest, Loca
 
 bool LaneSchedule::may_send(Place place, std::size_t frame_bytes, LocalTime now) {
   const auto charged = static_cast<std::int64_t>(std::max(frame_bytes, least_charge_bytes));
-  const Duration cost = timing_.cycle * charged / std::int64_t{bytes_per_cycle};
+  const std::size_t quotas = 1 + (replicas_.at(place).units - 1) / units_per_quota;
+  const Duration cost = timing_.cycle * charged / static_cast<std::int64_t>(quotas * bytes_per_cycle);
   CycleQuota& quota = replicas_.at(place).bytes;
   if (quota.affordable_at(cost) > now) return false;
   quota.spend(cost, now, timing_.cycle);

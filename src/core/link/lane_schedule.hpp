@@ -62,7 +62,11 @@ auto end_of_first_group(const auto& items, Duration window, TimeOf time_of = {})
 
 class LaneSchedule {
  public:
-  static constexpr std::size_t bytes_per_cycle = std::size_t{64} << 10U;  // from one controller
+  // From a controller of one unit, and for each further 16. Its links' budgets are far lower.
+  static constexpr std::size_t bytes_per_cycle = std::size_t{64} << 10U;
+  static constexpr std::size_t units_per_quota = 16;
+  static constexpr std::size_t most_bytes_per_cycle =
+      bytes_per_cycle * (1 + (limits::units_per_group - 1) / units_per_quota);
   static constexpr int wakes_per_cycle = 3;
   static constexpr std::size_t batch_size = replicas_per_batch;
 
