@@ -4,6 +4,7 @@ A test machine may stall, so single missed cycles are left to tests/sim, and are
 A network is lost for far longer than the ride-through, so a turbine that needed it would latch.
 """
 
+import functools
 import json
 import os
 import socket
@@ -14,32 +15,80 @@ import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import Any, Callable
 from urllib.parse import urlsplit
 
 from harness.bridged_site import CLONE_NEWNET, LIBC, BridgedSite, Machine, checked, ip, port_of
 from harness.client import call, tls_context
 from harness.launcher import LONG_WAIT_S, PLANT, START_LIMIT_S, wait_until
-from harness.stalls import stolen_s_by_core
+from harness.stalls import StallWitness, stolen_s_by_core
 
 TIDAL = Path(os.environ["TIDAL_BINARY_DIR"]) / "tidal"
 TURBINES = 4
-# These are right to sound once a hypervisor has withheld a core for as long as a few stops take.
-ALARMS_OF_SPEED, FEW_STOPS_S = ("low_headroom", "frequent_stops"), 0.1
+# These are right to sound once the machine has withheld a core for as long as a few stops take, or
+# as often. A stall of less than a cycle stops no turbine.
+ALARMS_OF_SPEED = "low_headroom", "frequent_stops"
+FEW_STOPS, FEW_STOPS_S, CYCLE_S = 3, 0.1, 0.01
+RIDE_THROUGH_S, DATING_ERROR_S = 0.5, 0.1
+
+
+def unless_stalls_latch_stops(test: Callable[[Any], None]) -> Callable[[Any], None]:
+    """A turbine must latch its stop if the machine keeps its controllers from running. The test
+    cannot go on then, and is an expected failure of NOISE-3 (journal/bugs/noise-3.md)."""
+
+    @functools.wraps(test)
+    def judged(self: Any) -> None:
+        try:
+            test(self)
+        except AssertionError as failure:
+            if not self.have_stalls_latched_every_stop():
+                raise
+            self.notices.add(
+                f"EXPECTED FAILURE of the open bug NOISE-3, as stalls latched stops: {failure}"
+            )
+            self.skipTest("NOISE-3")
+
+    return judged
 
 
 class OnBridges(unittest.TestCase):
     networks = 1
 
     def setUp(self) -> None:
+        self.stolen_s, self.witness = stolen_s_by_core(), StallWitness(CYCLE_S)
+        self.notices: set[str] = set()
+        self.addCleanup(self.witness.stop)
+        self.addCleanup(self.report_stalls)
         checked(LIBC.unshare(CLONE_NEWNET))
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.site = BridgedSite(TIDAL, folder, TURBINES, 3, self.networks)
-        self.stolen_s = stolen_s_by_core()
         tls_context.cache_clear()
         self.addCleanup(self.site.stop)
         self.site.start()
         self.await_service(replicas=3)
+
+    def report_stalls(self) -> None:
+        if stalls_s := self.witness.lengths_s():
+            print(f"{self.id()}: {len(stalls_s)} stalls, the longest {max(stalls_s)} s")
+        for notice in self.notices:
+            print(notice)
+
+    def have_stalls_latched_every_stop(self) -> bool:
+        """Whether there is a latched stop, and stalls took half of each one's ride-through."""
+        url, token = self.site.access["gateways"][0], self.site.access["token"]
+        status, text = call(url, token, "/api/v1/status")
+        now_s, rows = time.monotonic(), json.loads(text)["turbines"] if status == 200 else []
+
+        def is_explained(row: Any) -> bool:
+            began_s = now_s - row["age_ms"] / 1000 - (row["cycle"] - row["stop"]["since"]) * CYCLE_S
+            stalls_s = self.witness.lengths_s(
+                began_s - DATING_ERROR_S, began_s + RIDE_THROUGH_S + DATING_ERROR_S
+            )
+            lacked_commands = row["stop"]["cause"] in ("watchdog", "no_majority")
+            return lacked_commands and sum(stalls_s) >= RIDE_THROUGH_S / 2
+
+        latched = [row for row in rows if row["state"] == "safe_stop"]
+        return bool(latched) and all(map(is_explained, latched))
 
     def ask(self, *words: str) -> Any:
         status, answer = self.site.ask(*words)
@@ -67,6 +116,7 @@ class OnBridges(unittest.TestCase):
 
 
 class OneNetwork(OnBridges):
+    @unless_stalls_latch_stops
     def test_a_short_loss_of_carrier_is_ridden_through(self) -> None:
         for machines in [PLANT], self.site.hosts[:2]:
             before = self.summary()["released_stops"]
@@ -116,18 +166,24 @@ class OneNetwork(OnBridges):
 class TwoNetworks(OnBridges):
     networks = 2
 
-    def is_due_to_steal(self, alarm: Any) -> bool:
-        stolen_s = stolen_s_by_core()
+    def is_due_to_the_machine(self, alarm: Any) -> bool:
+        """Steal time shows many short stalls. It misses those in which a core waits for the host's
+        memory, or is held by the kernel, and those are left to the witness."""
+        stalls_s, stolen_s = self.witness.lengths_s(), stolen_s_by_core()
         most_s = max(stolen_s[core] - self.stolen_s[core] for core in os.sched_getaffinity(0))
-        return alarm["kind"] in ALARMS_OF_SPEED and most_s >= FEW_STOPS_S
+        was_withheld = len(stalls_s) >= FEW_STOPS or max(sum(stalls_s), most_s) >= FEW_STOPS_S
+        if is_due := was_withheld and alarm["kind"] in ALARMS_OF_SPEED:
+            self.notices.add(f"NOT JUDGED: the alarm {alarm['kind']}, as the machine withheld CPU")
+        return is_due
 
     def await_alarms(self, *messages: str) -> None:
         def active() -> list[str]:
             alarms = [one for one in self.ask("alarms")["alarms"] if one["active"]]
-            return sorted(one["message"] for one in alarms if not self.is_due_to_steal(one))
+            return sorted(one["message"] for one in alarms if not self.is_due_to_the_machine(one))
 
         wait_until(lambda: active() == sorted(messages), LONG_WAIT_S, 0.1)
-        self.assertEqual(active(), sorted(messages), self.ask("status")["networks"])
+        if (shown := active()) != sorted(messages):
+            self.fail(f"the alarms are {shown}, not {messages}: {self.ask('status')['networks']}")
 
     def give_orders(self) -> None:
         """A logbook entry is saved only once it has reached the other gateway."""
@@ -149,6 +205,7 @@ class TwoNetworks(OnBridges):
         missed = self.summary()["missed_cycles"] - missed
         print(f"network {network}: alarm after {raised_ms - began_ms:.0f} ms, {missed} missed")
 
+    @unless_stalls_latch_stops
     def test_either_may_be_lost_also_with_a_host_dead(self) -> None:
         self.lose(0)
         self.lose(1)
@@ -160,6 +217,7 @@ class TwoNetworks(OnBridges):
             self.lose(1, "Host 1: lost")
             self.await_service(replicas=2)
 
+    @unless_stalls_latch_stops
     def test_a_host_starts_without_its_first_address_and_its_link_is_named(self) -> None:
         host = ("host", 2)
         self.site.terminate(host)
@@ -194,6 +252,7 @@ class TwoNetworks(OnBridges):
             ip(f"address add {address}")
         self.assertTrue(wait_until(lambda: is_in_touch(urls[1]), LONG_WAIT_S, 0.1))
 
+    @unless_stalls_latch_stops
     def test_fragments_that_one_loses_do_not_keep_out_those_of_the_other(self) -> None:
         for machine in self.site.addresses:
             with self.site.inside(machine):
@@ -211,6 +270,7 @@ class TwoNetworks(OnBridges):
         # By default, Linux would keep them for 30 s.
         self.assertTrue(wait_until(lambda: self.summary().get("commanded") == TURBINES, 15, 0.1))
 
+    @unless_stalls_latch_stops
     def test_a_plant_that_only_fails_to_receive_is_noticed(self) -> None:
         rules = "table ip deaf { chain in { type filter hook input priority 0; iif eth1 drop; }; }"
         with self.site.inside(PLANT):
