@@ -51,7 +51,8 @@ void LaneSchedule::note_asleep(Place place, LocalTime at, LocalTime latest, Loca
 
 bool LaneSchedule::may_send(Place place, std::size_t frame_bytes, LocalTime now) {
   const auto charged = static_cast<std::int64_t>(std::max(frame_bytes, least_charge_bytes));
-  const Duration cost = timing_.cycle * charged / std::int64_t{bytes_per_cycle};
+  const std::size_t quotas = 1 + (replicas_.at(place).units - 1) / units_per_quota;
+  const Duration cost = timing_.cycle * charged / static_cast<std::int64_t>(quotas * bytes_per_cycle);
   CycleQuota& quota = replicas_.at(place).bytes;
   if (quota.affordable_at(cost) > now) return false;
   quota.spend(cost, now, timing_.cycle);
@@ -104,12 +105,12 @@ LaneSchedule::WakeBatch LaneSchedule::next_batch(LocalTime now, Rank elsewhere) 
       break;
     }
     if (&replica == keeps_turn) next_turn_for_behind_ = now + timing_.cycle - timing_.slot;
-    batch.push_back({place, replica.due(), wake_weight(replica.units)});
+    batch.push_back({place, replica.due()});
     ring(replica, now);
   }
   batch_began_ = now;
   untimed_wakes_ = 0;
-  for (const DueReplica& each : batch) untimed_wakes_ += static_cast<std::int64_t>(each.weight);
+  for (const DueReplica& each : batch) untimed_wakes_ += weight_of(each.place);
   std::size_t shed = 0;
   for (const Place each : by_unit_) {
     if (replicas_.at(each).is_due(now - timing_.cycle)) shed += replicas_.at(each).units;

@@ -62,7 +62,11 @@ auto end_of_first_group(const auto& items, Duration window, TimeOf time_of = {})
 
 class LaneSchedule {
  public:
-  static constexpr std::size_t bytes_per_cycle = std::size_t{64} << 10U;  // from one controller
+  // From a controller of one unit, and for each further 16. Its links' budgets are far lower.
+  static constexpr std::size_t bytes_per_cycle = std::size_t{64} << 10U;
+  static constexpr std::size_t units_per_quota = 16;
+  static constexpr std::size_t most_bytes_per_cycle =
+      bytes_per_cycle * (1 + (limits::units_per_group - 1) / units_per_quota);
   static constexpr int wakes_per_cycle = 3;
   static constexpr std::size_t batch_size = replicas_per_batch;
 
@@ -71,7 +75,6 @@ class LaneSchedule {
   struct DueReplica {
     Place place = 0;
     LocalTime since;
-    std::size_t weight = 1;  // see wake_weight
   };
   // The lower goes first.
   enum class Rank : std::uint32_t { none = UINT32_MAX };
@@ -89,6 +92,9 @@ class LaneSchedule {
   // `at` and `latest` are as in a Wake (core/clock/node.hpp), and may have any value.
   void note_asleep(Place place, LocalTime at, LocalTime latest, LocalTime now);
   [[nodiscard]] bool is_awake(Place place) const { return replicas_.at(place).is_awake; }
+  [[nodiscard]] int weight_of(Place place) const {
+    return static_cast<int>(wake_weight(replicas_.at(place).units));
+  }
   [[nodiscard]] bool may_be_due(Place place, LocalTime now) const {
     return replicas_.at(place).at <= now;
   }
