@@ -45,7 +45,7 @@ TrueTime Lane::take_turn() {
   const auto awaits_save = [](const auto& each) { return each && each->awaits_save; };
   if (std::ranges::any_of(replicas_, awaits_save)) due = std::min(due, now + 2 * timing_.slot);
   const LocalTime until = schedule_.plan_sleep(now, due);
-  if (until > now) host_.post(port_number_, 0, LaneSchedule::Rank::none, {});
+  if (until > now) post_first_group_due_at(until);
   // A backlog of a few slots comes from a crowded phase, and is no fault of the core.
   const LocalTime deadline = std::min(until, due + timing_.cycle / 2);
   status_.deadline.due.store(true_time(deadline), std::memory_order_relaxed);
@@ -116,6 +116,13 @@ bool Lane::wake_batch(TrueTime now) {
                            port_.links().take_counts(replica->id), schedule_.load()});
   }
   return !batch.empty() || holds_back;
+}
+
+void Lane::post_first_group_due_at(LocalTime until) {
+  auto rank = schedule_.first_group_due_by(until);
+  if (rank != LaneSchedule::Rank::none && priority_of(0) == 0) rank = LaneSchedule::Rank::none;
+  host_.post(port_number_, ::sched_getcpu(), rank, true_time(until + timing_.cycle / 2),
+             true_time(until));
 }
 
 void Lane::prefetch() const {

@@ -62,6 +62,7 @@ class Lane {
   void adopt_members(TrueTime now);
   void deliver(const UnpackedFrame& frame, TrueTime at);
   bool wake_batch(TrueTime now);
+  void post_first_group_due_at(LocalTime until);
   void prefetch() const;
   void collect();
   void flush();

@@ -19,10 +19,12 @@ class WaitingLanes {
   using Rank = LaneSchedule::Rank;
 
   // A host's lanes have consecutive ports. The notice lapses at `until`, since its lane may stall.
-  void post(std::uint16_t port, Core core, Rank first_waiting, TrueTime until) {
+  // A lane that sleeps may post one that holds only `from` when it is to wake.
+  void post(std::uint16_t port, Core core, Rank first_waiting, TrueTime until, TrueTime from = {}) {
     Notice& notice = notices_.at(port % notices_.size());
     if (first_waiting == Rank::none && notice.rank == Rank::none) return;
     notice.core = core;
+    notice.from = from;
     notice.until = until;
     if (notice.rank.exchange(first_waiting) == Rank::none) ++posted_;
     if (first_waiting == Rank::none) --posted_;
@@ -33,7 +35,7 @@ class WaitingLanes {
     if (posted_ == 0) return best;
     for (const Notice& notice : notices_) {
       const bool is_own = &notice == &notices_.at(port % notices_.size());
-      if (!is_own && notice.core == core && now < notice.until.load())
+      if (!is_own && notice.core == core && notice.from.load() <= now && now < notice.until.load())
         best = std::min(best, notice.rank.load());
     }
     return best;
@@ -48,10 +50,11 @@ class WaitingLanes {
   struct Notice {
     std::atomic<Rank> rank = Rank::none;
     std::atomic<Core> core = 0;
+    std::atomic<TrueTime> from;
     std::atomic<TrueTime> until;
   };
 
-  std::atomic<int> posted_ = 0;  // usually none
+  std::atomic<int> posted_ = 0;  // without groups, usually none
   std::array<Notice, limits::turbines / replicas_per_lane> notices_;
   std::array<std::atomic<TrueTime>, CPU_SETSIZE> rests_until_;  // by core
 };

@@ -270,7 +270,8 @@ TEST(LanesOnOneCore, ShedWholeGroupsFromTheHighest) {
     }
     auto elsewhere = LaneSchedule::Rank::none;
     for (const LaneSchedule& other : lanes) {
-      if (&other != &lane) elsewhere = std::min(elsewhere, other.first_waiting());
+      if (&other == &lane) continue;
+      elsewhere = std::min({elsewhere, other.first_waiting(), other.first_group_due_by(now)});
     }
     if (!lane.next_batch(now, elsewhere).empty()) {
       now += 1500us;

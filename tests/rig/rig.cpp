@@ -202,7 +202,8 @@ void Rig::restart(ReplicaIndex index, bool keeps_disk, std::optional<Laws> other
   controllers_[index].emplace(ControllerStart{.incarnation = Incarnation{++incarnations_},
                                               .laws = other_laws.value_or(laws_),
                                               .build = {.formats = formats},
-                                              .holds_for_locks = holds_for_locks_},
+                                              .holds_for_locks = holds_for_locks_,
+                                              .watch = watches_.at(index)},
                               starts);
 }
 
@@ -267,7 +268,8 @@ void Rig::finish_save(ReplicaIndex index, const Network& network) {
 
 void Rig::serve(Node auto& node, ReplicaIndex index, const Network& network) {
   const LocalTime now = clock_of(index);
-  const Wake wake = node.advance(now);
+  Wake wake = node.advance(now);
+  if (watches_.at(index) != nullptr) wake.at = std::max(wake.at, watches_.at(index)->now());
   const Duration longest_sleep = wake.latest.value_or(wake.at) - now;
   ensure(longest_sleep > 0ns, "a node would spin");
   ensure(longest_sleep < 3 * schedule_->config.timing.cycle, "a node would oversleep");
@@ -279,10 +281,12 @@ void Rig::serve(Node auto& node, ReplicaIndex index, const Network& network) {
   ++shells_[index].wakes;
 
   std::optional<Save>& save = shells_[index].save;
+  bool has_batch = false;
   if constexpr (requires { node.take_saves(); }) {
     for (const UnitSave& each : node.take_saves()) {
       if (!save) save = Save{now_ + shells_[index].sync_takes};
       save->states.emplace_back(each.unit, *each.state);
+      has_batch = true;
     }
   }
   while (const auto datagram = node.transmit(now)) {
@@ -292,9 +296,11 @@ void Rig::serve(Node auto& node, ReplicaIndex index, const Network& network) {
                       trip,
                       datagram->host};
     for (int copies = datagram->twice ? 2 : 1; copies > 0; --copies) {
-      datagram->after_save ? save.value().frames.push_back(frame) : send(frame, network);
+      datagram->after_save ? shells_[index].held.push_back(frame) : send(frame, network);
     }
   }
+  if (has_batch) save->frames = std::exchange(shells_[index].held, {});
+  ensure(shells_[index].held.empty() || watches_.at(index) != nullptr, "an answer awaits no save");
   node.take_log_entries([&](NodeId id, const auto& entry) {
     history_ = hash_of(std::array{history_, hash_of(entry)});
     record(units_.at(id.unit), index, entry);

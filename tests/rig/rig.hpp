@@ -93,6 +93,7 @@ class Rig {
   void declare(const SignalCatalog& signals) { signals_ = table_of(signals); }
   // Likewise, for one replica. The laws must outlive it, and a copy of the rig would share them.
   void host(ReplicaIndex index, std::span<const HostedLaw> laws) { hosted_laws_.at(index) = laws; }
+  void watch(ReplicaIndex index, UnitWatch& watch) { watches_.at(index) = &watch; }  // likewise
   void tell_of_new_laws(ReplicaIndex index) { controller(index).on_laws_changed(unit); }
   // One step of a rotation, at one node.
   void give_keys(ReplicaIndex index, const SiteKey& key, const std::optional<SiteKey>& alternate);
@@ -110,6 +111,7 @@ class Rig {
   void step_clock(ReplicaIndex index, Duration by) { shells_.at(index).booted -= by; }
 
   [[nodiscard]] TrueTime now() const { return now_; }
+  [[nodiscard]] LocalTime clock_of(ReplicaIndex index) const;
   [[nodiscard]] const Traffic& traffic(ReplicaIndex index) const;
   [[nodiscard]] int wakes(ReplicaIndex index) const { return shells_.at(index).wakes; }
   [[nodiscard]] std::uint64_t count(ReplicaIndex index, Branch branch) const {
@@ -162,6 +164,7 @@ class Rig {
     bool saves = true;
     Duration sync_takes{};
     std::optional<Save> save;
+    std::vector<Frame> held;  // for the next save
   };
 
   struct Unit {
@@ -204,7 +207,6 @@ class Rig {
   void send(Frame frame, const Network& network);
   static void record(Unit& of, ReplicaIndex index, const TurbineLogEntry& entry);
   static void record(Unit& of, ReplicaIndex index, const ReplicaLogEntry& entry);
-  [[nodiscard]] LocalTime clock_of(ReplicaIndex index) const;
   [[nodiscard]] TrueTime due(ReplicaIndex index) const;
 
   const Schedule* schedule_;
@@ -213,6 +215,7 @@ class Rig {
   int horizon_cycles_;
   Laws laws_;
   ByNode<std::span<const HostedLaw>> hosted_laws_;
+  ByNode<UnitWatch*> watches_{};
   ByNode<SiteKeys> keys_;
   Duration clock_bound_ = schedule_->config.timing.clock_bound;
   SignalTable signals_;

@@ -29,7 +29,8 @@ const Schedule& one_group() {
   return planned;
 }
 
-// A group, a gateway's links to it, and the last that each unit has sent. No unit's cycles may go back.
+// A group, a gateway's links to it, and the last that each unit has sent. No unit's cycles may go
+// back.
 struct WatchedGroup {
   void run(Duration span, const Rig::Network& network = Rig::delivers) {
     for (; span > 0ms; span -= 1ms) {
@@ -401,6 +402,115 @@ TEST_F(AGroupAfterAMove, MissesNoCycleWhenAnyOneHostDies) {
     for (const SampleFrame& sampled : samples) {
       EXPECT_EQ(sampled.sample.feedback.missed_cycles, 0) << dead;
     }
+  }
+}
+
+// Makes each unit's turn take as long as a test says, and breaks an invariant in one use of a unit.
+class ScriptedWatch final : public UnitWatch {
+ public:
+  explicit ScriptedWatch(const Rig& rig) : rig_(rig) {}
+
+  void note_running(std::optional<TurbineId> unit) override {
+    if (!unit) return;
+    last_ = *unit;
+    if (unit == victim && breaks_after_uses) ensure((*breaks_after_uses)-- > 0, "a planted bug");
+  }
+
+  LocalTime now() override {
+    if (std::exchange(wake_, rig_.now()) != rig_.now()) {
+      wakes.emplace_back();
+      spent_ = {};
+    }
+    if (const auto unit = std::exchange(last_, std::nullopt)) {
+      wakes.back().push_back(*unit);
+      spent_ += turn.at(*unit);
+    }
+    return rig_.clock_of(0) + spent_;
+  }
+
+  std::array<Duration, units> turn{};
+  std::optional<int> breaks_after_uses;       // and in every use from then on
+  std::vector<std::vector<TurbineId>> wakes;  // the units that each has served, in order
+
+ private:
+  const Rig& rig_;
+  TrueTime wake_;
+  Duration spent_{};
+  std::optional<TurbineId> last_;
+};
+
+class AWatchedController : public AGroup {
+ protected:
+  AWatchedController() {
+    rig.watch(0, timed);
+    rig.restart(0, true);
+    run(2s);
+  }
+
+  [[nodiscard]] auto last_wakes(int count) const {
+    return std::vector(timed.wakes.end() - count, timed.wakes.end());
+  }
+
+  using Units = std::vector<TurbineId>;
+  ScriptedWatch timed{rig};
+};
+
+TEST_F(AWatchedController, RebuildsOnlyTheReplicaThatBreaksAnInvariantInWhicheverUse) {
+  for (int uses = 0; uses < 24; ++uses) {
+    const std::array before{incarnation(0, 0), incarnation(0, victim), incarnation(0, 2)};
+    order(victim, 100'000 + uses);
+    for (timed.breaks_after_uses = uses; timed.breaks_after_uses >= 0;) run(1ms);
+    timed.breaks_after_uses.reset();
+    run(12s);
+    EXPECT_EQ(incarnation(0, 0), before[0]);
+    EXPECT_NE(incarnation(0, victim), before[1]);
+    EXPECT_EQ(incarnation(0, 2), before[2]);
+    EXPECT_EQ(limit_on_disk(0, victim), 100'000 + uses);
+    for (TurbineId unit = 0; unit < units; ++unit) expect_undisturbed(unit);
+  }
+}
+
+TEST_F(AWatchedController, WaitsLongerAndLongerForAReplicaThatAlwaysBreaks) {
+  rig.stall(1, 1h);  // so the others need each of its votes
+  timed.breaks_after_uses = 0;
+  run(20s);
+  EXPECT_THAT(-*timed.breaks_after_uses, testing::AllOf(testing::Ge(10), testing::Le(12)));
+  for (const TurbineId unit : others) EXPECT_EQ(samples.at(unit).sample.feedback.missed_cycles, 0);
+}
+
+TEST_F(AWatchedController, ServesASlowReplicaLastUntilItHasLongBeenQuick) {
+  EXPECT_THAT(last_wakes(1), Each(Units{0, 1, 2}));
+  timed.turn[0] = 500us;
+  run(20ms);
+  timed.turn[0] = {};
+  run(500ms);
+  EXPECT_THAT(last_wakes(50), Each(Units{1, 2, 0}));
+  run(1s);
+  EXPECT_THAT(last_wakes(1), Each(Units{0, 1, 2}));
+}
+
+TEST_F(AWatchedController, ServesAJoinerAfterEvenASlowReplica) {
+  timed.turn[0] = 500us;
+  run(20ms);
+  timed.wakes.clear();
+  flip_a_bit_of_the_victim(0);
+  run(20ms);
+  EXPECT_THAT(timed.wakes, Each(Units{2, 0, victim}));
+  run(1s);
+  EXPECT_THAT(last_wakes(1), Each(Units{victim, 2, 0}));
+}
+
+TEST_F(AWatchedController, LetsVotesLeaveAtADeadlineAndStillSavesForEveryUnit) {
+  timed.turn = {2ms, 3ms, 1ms};
+  for (int round = 1; round <= 10; ++round) {
+    for (TurbineId unit = 0; unit < units; ++unit) order(unit, 100'000 + round);
+    run(20ms);
+  }
+  run(100ms);
+  EXPECT_THAT(last_wakes(3), testing::UnorderedElementsAre(Units{0}, Units{1}, Units{2}));
+  for (TurbineId unit = 0; unit < units; ++unit) {
+    EXPECT_EQ(limit_on_disk(0, unit), 100'010);
+    expect_undisturbed(unit);
   }
 }
 

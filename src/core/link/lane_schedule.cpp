@@ -52,7 +52,8 @@ void LaneSchedule::note_asleep(Place place, LocalTime at, LocalTime latest, Loca
 bool LaneSchedule::may_send(Place place, std::size_t frame_bytes, LocalTime now) {
   const auto charged = static_cast<std::int64_t>(std::max(frame_bytes, least_charge_bytes));
   const std::size_t quotas = 1 + (replicas_.at(place).units - 1) / units_per_quota;
-  const Duration cost = timing_.cycle * charged / static_cast<std::int64_t>(quotas * bytes_per_cycle);
+  const Duration cost =
+      timing_.cycle * charged / static_cast<std::int64_t>(quotas * bytes_per_cycle);
   CycleQuota& quota = replicas_.at(place).bytes;
   if (quota.affordable_at(cost) > now) return false;
   quota.spend(cost, now, timing_.cycle);
@@ -117,6 +118,14 @@ LaneSchedule::WakeBatch LaneSchedule::next_batch(LocalTime now, Rank elsewhere) 
   }
   most_shed_ = std::max(most_shed_, static_cast<std::uint8_t>(shed));
   return batch;
+}
+
+LaneSchedule::Rank LaneSchedule::first_group_due_by(LocalTime time) const {
+  for (const Place place : by_unit_) {
+    const ScheduledReplica& replica = replicas_.at(place);
+    if (replica.units > 1 && !replica.is_awake && replica.at <= time) return Rank{replica.unit};
+  }
+  return Rank::none;
 }
 
 // Linux stops all real-time threads of a core for 50 ms once they have kept it busy for 950. So

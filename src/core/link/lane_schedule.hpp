@@ -108,6 +108,10 @@ class LaneSchedule {
   // The best of those that it has left waiting.
   [[nodiscard]] Rank first_waiting() const { return first_waiting_; }
 
+  // The best of its groups that will be due by then. A lane with one group never leaves another
+  // waiting, so the other lanes on its core must be told of this before it sleeps.
+  [[nodiscard]] Rank first_group_due_by(LocalTime time) const;
+
   // Whether it has been behind for so long that its core must rest in each cycle.
   [[nodiscard]] bool needs_rest(LocalTime now) const {
     return now - idle_until_ >= 3 * timing_.cycle;
@@ -141,7 +145,9 @@ class LaneSchedule {
     // A late sample and the next one make two.
     [[nodiscard]] bool is_behind() const { return unread > 2; }
     // What its next wake will take, in usual wakes.
-    [[nodiscard]] std::size_t work() const { return (is_behind() ? unread : 1) * wake_weight(units); }
+    [[nodiscard]] std::size_t work() const {
+      return (is_behind() ? unread : 1) * wake_weight(units);
+    }
   };
 
   [[nodiscard]] const ScheduledReplica* behind_that_keeps_its_turn(LocalTime now) const;
