@@ -253,13 +253,13 @@ TEST(LanesOnOneCore, ShedWholeGroupsFromTheHighest) {
   constexpr std::size_t units = 50;
   LocalTime now = at(0ms);
   std::vector<LaneSchedule> lanes(count, LaneSchedule{timing, now});
-  const auto put_to_sleep = [&](LaneSchedule& lane) {
-    const LocalTime next = now + timing.cycle - now.time_since_epoch() % timing.cycle;
+  const auto put_to_sleep = [&](LaneSchedule& lane, LocalTime woke) {
+    const LocalTime next = woke + timing.cycle - woke.time_since_epoch() % timing.cycle;
     lane.note_asleep(0, next, next + 8ms, now);
   };
   for (std::size_t each = 0; each < count; ++each) {
     lanes[each].add(0, static_cast<TurbineId>(each * units), now, units);
-    put_to_sleep(lanes[each]);
+    put_to_sleep(lanes[each], now);
   }
   std::vector<int> wakes(count);
   std::vector<LocalTime> next_samples(count, now + timing.cycle);
@@ -276,7 +276,7 @@ TEST(LanesOnOneCore, ShedWholeGroupsFromTheHighest) {
     if (!lane.next_batch(now, elsewhere).empty()) {
       now += 1500us;
       ++wakes[turn % count];
-      put_to_sleep(lane);
+      put_to_sleep(lane, now - 1500us);
     }
     lane.plan_sleep(now, lane.next_due(now));
   }

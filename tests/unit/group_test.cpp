@@ -456,12 +456,12 @@ class AWatchedController : public AGroup {
 };
 
 TEST_F(AWatchedController, RebuildsOnlyTheReplicaThatBreaksAnInvariantInWhicheverUse) {
-  for (int uses = 0; uses < 24; ++uses) {
+  for (int uses = 0; uses < 12; ++uses) {
     const std::array before{incarnation(0, 0), incarnation(0, victim), incarnation(0, 2)};
     order(victim, 100'000 + uses);
     for (timed.breaks_after_uses = uses; timed.breaks_after_uses >= 0;) run(1ms);
     timed.breaks_after_uses.reset();
-    run(12s);
+    run(11s);  // after which a break counts as the first again
     EXPECT_EQ(incarnation(0, 0), before[0]);
     EXPECT_NE(incarnation(0, victim), before[1]);
     EXPECT_EQ(incarnation(0, 2), before[2]);

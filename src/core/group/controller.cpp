@@ -324,6 +324,7 @@ bool Controller::serve_in_order(const Moment& moment) {
     for (Member& member : members_) {
       if (member.has_had_turn || member.precedence() > turn) continue;
       if (now >= deadline) return false;
+      if (awaken(member) == nullptr && turn != Precedence::joining) continue;
       member.has_had_turn = true;
       serve(member, moment);
       if (!is_timed) continue;
