@@ -7,6 +7,7 @@
 
 #include "core/link/lane_schedule.hpp"
 #include "lab/sim/shared_core.hpp"
+#include "os/waiting_lanes.hpp"
 
 namespace tidal::lab::sim {
 
@@ -14,7 +15,14 @@ class SimulatedProcess;
 
 class SimulatedLane final : private EventHandler, private CoreUser {
  public:
-  SimulatedLane(EventQueue& queue, const Timing& timing, SharedCore& core);
+  struct Place {
+    SharedCore& core;
+    os::Core core_number = 0;
+    os::WaitingLanes& host;
+    std::uint16_t port = 0;
+  };
+
+  SimulatedLane(EventQueue& queue, const Timing& timing, const Place& place);
 
   [[nodiscard]] SharedCore& core() const { return core_; }
 
@@ -25,11 +33,18 @@ class SimulatedLane final : private EventHandler, private CoreUser {
  private:
   void handle(std::uint64_t /*token*/) override { core_.ask(*this); }
   void on_core() override;
+  bool wake_batch();
+  TrueTime end_turn();
   [[nodiscard]] LaneSchedule::Place place_of(const SimulatedProcess& replica) const;
   [[nodiscard]] LocalTime now() const;
 
   EventQueue& queue_;
   SharedCore& core_;
+  os::Core core_number_;
+  os::WaitingLanes& host_;
+  std::uint16_t port_;
+  Duration cycle_;
+  bool has_yielded_ = false;
   LaneSchedule schedule_;
   std::vector<SimulatedProcess*> replicas_;  // by place
 };

@@ -39,8 +39,10 @@ void SimulatedArray::share_cores() {
     if (node.is_replica()) by_lane[first.address_of(node)].push_back(first.planned(node));
   }
   for (const auto& [address, instances] : by_lane) {
-    SharedCore& core = cores_[lanes_.size() * count / by_lane.size()];
-    SimulatedLane& lane = lanes_.emplace_back(env_.queue, first.config.timing, core);
+    const auto core = static_cast<os::Core>(lanes_.size() * count / by_lane.size());
+    const SimulatedLane::Place place{cores_[core], core, waiting_lanes_[instances.front().host],
+                                     address.port};
+    SimulatedLane& lane = lanes_.emplace_back(env_.queue, first.config.timing, place);
     for (const Instance instance : instances) controller(instance).join(lane);
   }
 }

@@ -92,6 +92,7 @@ class SimulatedArray final : public Executor {
 
   Environment& env_;
   std::deque<SharedCore> cores_;
+  std::map<HostId, os::WaitingLanes> waiting_lanes_;
   std::deque<SimulatedLane> lanes_;
   std::map<Instance, SimulatedProcess*> processes_;
   std::map<Instance, ControllerProcess> controllers_;
