@@ -1,34 +1,24 @@
 #include "core/link/node_links.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <vector>
 
-#include "core/link/row_queue.hpp"
-#include "core/link/whole_rows.hpp"
+#include "core/link/channel.hpp"
 #include "core/wire/endpoint.hpp"
 
 namespace tidal {
 namespace {
 
-// No command, order or answer waits for these. Peers read them only in their next wake anyway.
-bool is_routine(const Message& message) {
-  if (const auto* vote = std::get_if<Vote>(&message)) return !vote->ballot && !vote->base;
-  return std::holds_alternative<Heartbeat>(message) || std::holds_alternative<TimeOnly>(message) ||
-         std::holds_alternative<Report>(message) || std::holds_alternative<DiskReport>(message) ||
-         std::holds_alternative<MemberReport>(message) ||
-         std::holds_alternative<BaseOffer>(message) || std::holds_alternative<Challenge>(message);
-}
+using Round = Channel::Round;
 
-RowTraits traits_of(const Message& message) {
-  const auto* vote = std::get_if<Vote>(&message);
-  return {.is_routine = is_routine(message),
-          .is_command = vote != nullptr && vote->ballot,
-          .is_for_time = std::holds_alternative<TimeOnly>(message),
-          .is_bulk = std::holds_alternative<Backlog>(message) ||
-                     std::holds_alternative<CheckpointPart>(message)};
-}
+// A controller that has been silent this long is dead, or has at least missed a ride-through.
+constexpr std::int64_t silent_after_cycles = 50;
 
-RowTraits traits_of(const SampleFrame& /*sample*/) { return {}; }
+// A station has a link to each instance of three controllers. A controller has one to its station,
+// to each instance of two others, and to each gateway and monitor.
+constexpr std::size_t most_shared_links =
+    std::max(replicas_per_unit * limits::hosts_per_replica, limits::links - limits::distant_peers);
 
 // A link uses the newest format that both ends support.
 Format format_for(Formats own, Formats theirs, std::optional<Format> unit_format) {
@@ -51,104 +41,200 @@ std::size_t units_of(std::span<const Peer> peers) {
 
 class NodeLinks::Parts {
  public:
-  Parts(const LinksStart& start, std::span<const Peer> peers)
-      : routine_wait_(start.routine_wait),
-        queue_(units_of(peers), !start.self.is_in_unit()),
-        endpoint_(start.self, start.incarnation, start.schedule, peers, start.address,
-                  start.formats) {
-    channels_.reserve(std::max(peers.size(), 2 * limits::links));
-    match_channels(peers);
-  }
+  Parts(const LinksStart& start, std::span<const Peer> peers);
 
-  void relink(std::span<const Peer> peers) {
-    endpoint_.relink(peers);
-    match_channels(peers);
-  }
-
+  void relink(std::span<const Peer> peers);
   const Delivery* open(Bytes bytes, LocalTime arrived);
   Row* next_row();
   template <typename Content>
   void post(std::span<const Instance> to, TurbineId unit, const RowHead& head,
             const Content& content, const Posting& posting);
-  void touch(Instance peer);
+  void touch(LinkIndex link);
   std::optional<Datagram> transmit(LocalTime now, Stamp stamp);
 
  private:
   friend NodeLinks;
 
-  // What waits to be sent on one link.
-  struct Channel {
-    Instance peer;
-    bool is_due = false;  // it is in `due_`
-    bool owes_time = false;
-    RowList rows{};
-    RowList rows_after_save{};
+  // The links that have something to send in one round, in the order in which they got it.
+  struct DueLinks {
+    std::vector<LinkIndex> links;
+    std::size_t next = 0;
   };
 
   void match_channels(std::span<const Peer> peers);
-  void make_due(LinkIndex link);
-  bool may_leave(const QueuedRow& row, LocalTime now, Stamp stamp);
-  std::optional<Datagram> next_frame(LinkIndex link, LocalTime now, Stamp stamp);
-  [[nodiscard]] Duration routine_wait_to(HostId host, HostId own_host) const {
-    return host != own_host ? routine_wait_ : 0ns;
+  void add_channel(const Peer& peer);
+  LinkReferences* references_of(LinkIndex link);
+  bool read_payload(const Endpoint::Opened& frame);
+  bool read_differences(const Endpoint::Opened& frame, Bytes rest, LinkReferences& references);
+  std::optional<RowImage> next_image();
+  void make_due(LinkIndex link, Round round);
+  [[nodiscard]] bool is_worth_rows(LinkIndex link, LocalTime now) const;
+  std::optional<Datagram> next_frame(LinkIndex link, Round round, LocalTime now, Stamp stamp);
+  [[nodiscard]] Duration routine_wait_to(HostId host) const {
+    return host != endpoint_.peer(0).own_host ? routine_wait_ : 0ns;
   }
 
+  NodeId self_;
+  Duration cycle_;
   Duration routine_wait_;
   std::vector<Channel> channels_;  // by link
-  std::vector<LinkIndex> due_;     // in the order in which they were first posted to
-  std::size_t next_due_ = 0;
+  std::array<DueLinks, 2> due_;
+  std::vector<LinkReferences> references_;
+  std::vector<std::uint32_t> unused_references_;
   RowQueue queue_;
   RowCounts counts_;
-  Bytes unread_;  // the rows of the open frame that are still to be delivered
+  // The rows of the open frame that are still to be delivered are in one of these.
+  Bytes unread_;
+  RowReader rebuilt_;
+  std::size_t next_rebuilt_ = 0;
   Endpoint endpoint_;
   Row row_;
 };
 
-// A link that remains keeps the rows that wait for it.
+// ---- Making links ----
+
+NodeLinks::Parts::Parts(const LinksStart& start, std::span<const Peer> peers)
+    : self_(start.self),
+      cycle_(start.cycle),
+      routine_wait_(start.routine_wait),
+      queue_(self_.is_in_unit() ? units_of(peers) : 1, !self_.is_in_unit()),
+      endpoint_(start.self, start.incarnation, start.schedule, peers, start.address,
+                start.formats) {
+  channels_.reserve(std::max(peers.size(), 2 * limits::links));
+  if (self_.is_in_unit() && std::ranges::any_of(peers, Channel::is_shared)) {
+    rebuilt_.reserve();
+    references_.resize(most_shared_links);
+    for (LinkReferences& each : references_) {
+      each.sent.table().reserve(units_of(peers));
+      each.kept.table().reserve(units_of(peers));
+      unused_references_.push_back(static_cast<std::uint32_t>(&each - references_.data()));
+    }
+  }
+  match_channels(peers);
+}
+
+void NodeLinks::Parts::relink(std::span<const Peer> peers) {
+  endpoint_.relink(peers);
+  match_channels(peers);
+}
+
+// A link that remains keeps its references, and the rows that wait for it.
 void NodeLinks::Parts::match_channels(std::span<const Peer> peers) {
-  std::erase_if(channels_, [this](const Channel& each) { return !endpoint_.link_to(each.peer); });
-  const auto kept = static_cast<std::ptrdiff_t>(channels_.size());
+  std::erase_if(channels_, [this](const Channel& channel) {
+    const std::optional<LinkIndex> link = endpoint_.link_to(channel.peer());
+    if (link && Channel::is_shared(endpoint_.peer(*link)) == channel.references.has_value())
+      return false;
+    if (channel.references) unused_references_.push_back(*channel.references);
+    return true;
+  });
+  const std::size_t kept = channels_.size();
   for (const Peer& peer : peers) {
-    if (!std::ranges::binary_search(channels_.begin(), channels_.begin() + kept, peer.instance(),
-                                    {}, &Channel::peer)) {
-      channels_.push_back({.peer = peer.instance()});
+    const std::span<Channel> old = std::span{channels_}.first(kept);
+    const auto found = std::ranges::lower_bound(old, peer.instance(), {}, &Channel::peer);
+    if (found != old.end() && found->peer() == peer.instance()) {
+      found->relink(peer);
+    } else {
+      add_channel(peer);
     }
   }
   std::ranges::sort(channels_, {}, &Channel::peer);
-  due_.clear();
-  due_.reserve(2 * channels_.capacity());
-  next_due_ = 0;
-  for (LinkIndex link = 0; link < channels_.size(); ++link) {
-    if (channels_[link].is_due) due_.push_back(link);
+  for (std::size_t round = 0; round < due_.size(); ++round) {
+    due_[round].links.clear();
+    due_[round].links.reserve(2 * channels_.capacity());
+    due_[round].next = 0;
+    for (LinkIndex link = 0; link < channels_.size(); ++link) {
+      if (channels_[link].is_due[round]) due_[round].links.push_back(link);
+    }
   }
   unread_ = {};
+  rebuilt_.clear();
+}
+
+void NodeLinks::Parts::add_channel(const Peer& peer) {
+  Channel& channel = channels_.emplace_back(self_, peer, cycle_);
+  if (!Channel::is_shared(peer)) return;
+  if (unused_references_.empty()) {
+    unused_references_.push_back(static_cast<std::uint32_t>(references_.size()));
+    references_.emplace_back();
+  }
+  channel.references = unused_references_.back();
+  unused_references_.pop_back();
+  LinkReferences& references = references_[*channel.references];
+  references.sent.table().assign(self_, peer.id, peer.group.size);
+  references.kept.table().assign(peer.id, self_, peer.group.size);
+  references.restart();
+}
+
+LinkReferences* NodeLinks::Parts::references_of(LinkIndex link) {
+  const std::optional<std::uint32_t>& place = channels_[link].references;
+  return place ? &references_[*place] : nullptr;
 }
 
 // ---- Receiving ----
 
 const Delivery* NodeLinks::Parts::open(Bytes bytes, LocalTime arrived) {
   unread_ = {};
-  if (endpoint_.open(bytes, arrived) == nullptr) return nullptr;
-  const Endpoint::Opened& opened = endpoint_.opened();
-  if (std::holds_alternative<Challenge>(opened.delivery.message)) return &opened.delivery;
-  Decoder decoder{opened.payload};
-  Layout layout{};
-  if (!decoder.get(layout) || layout == Layout::differences || !are_whole_rows(decoder.rest())) {
-    --endpoint_.traffic().delivered;
-    ++endpoint_.traffic().malformed;
-    return nullptr;
+  rebuilt_.clear();
+  next_rebuilt_ = 0;
+  const Endpoint::Opened* frame = endpoint_.open(bytes, arrived);
+  if (frame == nullptr) return nullptr;
+  if (LinkReferences* references = references_of(frame->link)) {
+    if (channels_[frame->link].on_frame(frame->delivery, arrived)) references->restart();
   }
+  if (std::holds_alternative<Challenge>(frame->delivery.message) || read_payload(*frame))
+    return &frame->delivery;
+  --endpoint_.traffic().delivered;
+  ++endpoint_.traffic().malformed;
+  return nullptr;
+}
+
+bool NodeLinks::Parts::read_payload(const Endpoint::Opened& frame) {
+  Decoder decoder{frame.payload};
+  Layout layout{};
+  if (!decoder.get(layout)) return false;
+  LinkReferences* references = references_of(frame.link);
+  if (references != nullptr) channels_[frame.link].on_layout(layout);
+  if (layout == Layout::differences)
+    return references != nullptr && read_differences(frame, decoder.rest(), *references);
+  if (!are_whole_rows(decoder.rest())) return false;
   unread_ = decoder.rest();
-  return &opened.delivery;
+  return true;
+}
+
+// A frame whose rows cannot be rebuilt still tells the time.
+bool NodeLinks::Parts::read_differences(const Endpoint::Opened& frame, Bytes rest,
+                                        LinkReferences& references) {
+  const Delivery& delivery = frame.delivery;
+  const Peer& peer = endpoint_.peer(frame.link);
+  const RowReader::Result result =
+      rebuilt_.read(rest, delivery.sequence, delivery.overtaken, peer.group.first, references.kept);
+  if (result == RowReader::Result::malformed) return false;
+  if (!delivery.overtaken) {
+    references.sent.on_acknowledgement(rebuilt_.acknowledgement(),
+                                       endpoint_.sent_to(peer.instance()));
+  }
+  const bool is_unreadable = result == RowReader::Result::unreadable;
+  if (is_unreadable) ++counts_.unreadable_frames;
+  // A group's own nodes send in every cycle anyway, but a gateway must acknowledge by itself. And a
+  // station that sends no rows is waiting to hear from this controller; see `is_worth_rows`.
+  const bool is_to_answer = self_.is_in_unit() ? peer.id.is_turbine() && rebuilt_.size() == 0
+                                               : rebuilt_.has_offers();
+  if (is_unreadable || is_to_answer) touch(frame.link);
+  return true;
+}
+
+std::optional<RowImage> NodeLinks::Parts::next_image() {
+  if (next_rebuilt_ < rebuilt_.size()) return rebuilt_[next_rebuilt_++];
+  return take_whole_row(unread_);
 }
 
 Row* NodeLinks::Parts::next_row() {
-  const Endpoint::Opened& opened = endpoint_.opened();
-  while (const std::optional<RowImage> image = take_whole_row(unread_)) {
+  const Endpoint::Opened& frame = endpoint_.opened();
+  while (const std::optional<RowImage> image = next_image()) {
     // While a unit is being retired, one end of a link knows so before the other.
-    if (!endpoint_.peer(opened.link).group.serves(image->unit)) continue;
+    if (!endpoint_.peer(frame.link).group.serves(image->unit)) continue;
     row_.unit = image->unit;
-    row_.delivery = opened.delivery;
+    row_.delivery = frame.delivery;
     if (read_image(image->bytes, endpoint_.formats(), row_.head, row_.delivery.message))
       return &row_;
     ++endpoint_.traffic().malformed;
@@ -164,10 +250,11 @@ void NodeLinks::Parts::post(std::span<const Instance> to, TurbineId unit, const 
   QueuedRow row{.not_after = posting.not_after, .unit = unit, .traits = traits_of(content)};
   row.traits.twice = posting.twice;
   row.traits.needs_synchronized_clock = posting.needs_synchronized_clock;
+  if (posting.after_save) row.traits.row_class = RowClass::answer_after_save;
   std::optional<Format> encoded_in;
   for (const Instance peer : to) {
     const std::optional<LinkIndex> link = endpoint_.link_to(peer);
-    if (!link) continue;
+    if (!link || !endpoint_.peer(*link).group.serves(unit)) continue;
     const Format format =
         format_for(endpoint_.formats(), endpoint_.formats_of(*link), posting.unit_format);
     if (!queue_.make_room(row.traits)) {
@@ -177,79 +264,81 @@ void NodeLinks::Parts::post(std::span<const Instance> to, TurbineId unit, const 
     if (format != encoded_in) queue_.keep(write_image(queue_.room(), format, head, content), row);
     encoded_in = format;
     ensure(row.size <= most_image_bytes, "a row is too long for any frame");
-    Channel& channel = channels_[*link];
-    queue_.append(posting.after_save ? channel.rows_after_save : channel.rows, row);
-    make_due(*link);
+    channels_[*link].post(queue_, row);
+    make_due(*link, Round::urgent);
   }
 }
 
-void NodeLinks::Parts::touch(Instance peer) {
-  const std::optional<LinkIndex> link = endpoint_.link_to(peer);
-  if (!link) return;
-  channels_[*link].owes_time = true;
-  make_due(*link);
+void NodeLinks::Parts::touch(LinkIndex link) {
+  channels_[link].touch();
+  make_due(link, Round::urgent);
 }
 
-void NodeLinks::Parts::make_due(LinkIndex link) {
-  if (std::exchange(channels_[link].is_due, true)) return;
-  if (due_.size() == due_.capacity()) {
-    due_.erase(due_.begin(), due_.begin() + static_cast<std::ptrdiff_t>(next_due_));
-    next_due_ = 0;
+void NodeLinks::Parts::make_due(LinkIndex link, Round round) {
+  const auto index = static_cast<std::size_t>(round);
+  if (std::exchange(channels_[link].is_due[index], true)) return;
+  auto& [links, next] = due_[index];
+  if (links.size() == links.capacity())
+    links.erase(links.begin(), links.begin() + static_cast<std::ptrdiff_t>(std::exchange(next, 0)));
+  links.push_back(link);
+}
+
+// A peer that has never been heard cannot take any frame for fresh. A station also spares a silent
+// controller, but only while it hears two others. A station that has gone deaf must still be heard,
+// because its samples are the only news of its turbines' stops.
+bool NodeLinks::Parts::is_worth_rows(LinkIndex link, LocalTime now) const {
+  const Instance peer = channels_[link].peer();
+  if (!endpoint_.last_heard(peer)) return false;
+  const auto is_heard = [&](Instance node) {
+    const std::optional<LocalTime> heard = endpoint_.last_heard(node);
+    return heard && abs(now - *heard) < silent_after_cycles * cycle_;
+  };
+  if (!self_.is_turbine() || is_heard(peer)) return true;
+  unsigned seats_heard = 1U << peer.node.index;
+  for (const Channel& other : channels_) {
+    if (is_heard(other.peer())) seats_heard |= 1U << other.peer().node.index;
   }
-  due_.push_back(link);
+  return std::popcount(seats_heard) < replicas_per_unit;
 }
 
-bool NodeLinks::Parts::may_leave(const QueuedRow& row, LocalTime now, Stamp stamp) {
-  if (row.traits.needs_synchronized_clock && stamp.state != ClockState::synchronized) {
-    ++counts_.withheld_unsynchronized;
-    return false;
-  }
-  return now <= row.not_after;
-}
-
-// Rows that await a save have frames of their own, which the shell holds back.
-std::optional<Datagram> NodeLinks::Parts::next_frame(LinkIndex link, LocalTime now, Stamp stamp) {
+std::optional<Datagram> NodeLinks::Parts::next_frame(LinkIndex link, Round round, LocalTime now,
+                                                     Stamp stamp) {
   Channel& channel = channels_[link];
-  const bool after_save = channel.rows.empty() && !channel.owes_time;
-  RowList& rows = after_save ? channel.rows_after_save : channel.rows;
-  std::array<std::byte, payload_bytes> room;
-  Encoder payload{room};
-  payload.put(Layout::whole_only);
-  RowTraits all{.is_routine = true, .is_for_time = true};
-  const bool is_single = endpoint_.peer(link).sends_rows_singly;
-  bool is_wanted = !after_save && std::exchange(channel.owes_time, false);
-  for (; !rows.empty(); queue_.pop(rows)) {
-    const QueuedRow& row = queue_.front(rows);
-    if (!may_leave(row, now, stamp)) continue;
-    if (is_single && payload.bytes().size() > sizeof(Layout)) break;
-    if (payload.bytes().size() + whole_row_prefix_bytes + row.size > room.size()) break;
-    put_whole_row(payload, queue_.image_of(row));
-    all.add(row.traits);
-    is_wanted = true;
+  LinkReferences* references = references_of(link);
+  std::uint64_t sequence = 0;
+  if (references != nullptr) {
+    if (channel.has_rows() && !is_worth_rows(link, now)) channel.send_only_time();
+    sequence = endpoint_.sent_to(channel.peer()) + 1;
   }
-  if (!is_wanted) return std::nullopt;
-  if (all.is_for_time) ++endpoint_.traffic().sent_for_time;
-  Datagram frame = endpoint_.seal(link, payload.bytes(), now, stamp);
-  frame.twice = all.twice;
-  frame.after_save = after_save;
-  frame.has_command = all.is_command;
-  if (all.is_routine) frame.may_wait = routine_wait_to(frame.host, endpoint_.peer(link).own_host);
+  PayloadRoom room;
+  const std::optional<FilledFrame> filled = channel.next_frame(
+      round, {queue_, counts_, references, endpoint_.peer(link), sequence, now, stamp}, room);
+  if (!filled) return std::nullopt;
+  const RowTraits& traits = filled->traits;
+  if (traits.is_for_time) ++endpoint_.traffic().sent_for_time;
+  Datagram frame = endpoint_.seal(link, filled->payload, now, stamp);
+  frame.twice = traits.twice;
+  frame.after_save = traits.row_class == RowClass::answer_after_save;
+  frame.has_command = traits.is_command;
+  if (traits.is_routine) frame.may_wait = routine_wait_to(frame.host);
   return frame;
 }
 
 std::optional<Datagram> NodeLinks::Parts::transmit(LocalTime now, Stamp stamp) {
-  for (; next_due_ < due_.size(); ++next_due_) {
-    Channel& channel = channels_[due_[next_due_]];
-    while (channel.owes_time || !channel.rows.empty() || !channel.rows_after_save.empty()) {
-      if (std::optional<Datagram> frame = next_frame(due_[next_due_], now, stamp)) return frame;
+  for (const Round round : {Round::urgent, Round::bulk}) {
+    auto& [links, next] = due_[static_cast<std::size_t>(round)];
+    for (; next < links.size(); ++next) {
+      const LinkIndex link = links[next];
+      if (std::optional<Datagram> frame = next_frame(link, round, now, stamp)) return frame;
+      channels_[link].is_due[static_cast<std::size_t>(round)] = false;
+      if (channels_[link].has_rows()) make_due(link, Round::bulk);
     }
-    channel.is_due = false;
+    links.clear();
+    next = 0;
   }
-  due_.clear();
-  next_due_ = 0;
   queue_.clear();
   std::optional<Datagram> challenge = endpoint_.next_challenge(now, stamp);
-  if (challenge) challenge->may_wait = routine_wait_to(challenge->host, endpoint_.peer(0).own_host);
+  if (challenge) challenge->may_wait = routine_wait_to(challenge->host);
   return challenge;
 }
 
@@ -281,7 +370,9 @@ void NodeLinks::post(std::span<const Instance> to, TurbineId unit, const RowHead
   parts_->post(to, unit, head, sample, posting);
 }
 
-void NodeLinks::touch(Instance peer) { parts_->touch(peer); }
+void NodeLinks::touch(Instance peer) {
+  if (const std::optional<LinkIndex> link = endpoint().link_to(peer)) parts_->touch(*link);
+}
 
 std::optional<Datagram> NodeLinks::transmit(LocalTime now, Stamp stamp) {
   return parts_->transmit(now, stamp);
@@ -291,12 +382,15 @@ const Endpoint& NodeLinks::endpoint() const { return parts_->endpoint_; }
 const Traffic& NodeLinks::traffic() const { return parts_->endpoint_.traffic(); }
 const RowCounts& NodeLinks::row_counts() const { return parts_->counts_; }
 
-void NodeLinks::add_regions(Regions& regions) { parts_->endpoint_.add_regions(regions); }
+void NodeLinks::add_regions(Regions& regions) {
+  parts_->endpoint_.add_regions(regions);
+  add_region(regions, parts_->channels_.front(), parts_->channels_.back());
+}
 
 void NodeLinks::add_to(WorkingSet& pages) const {
   pages.add(parts_.get());
   pages.add(parts_->channels_.data(), parts_->channels_.size());
-  pages.add(parts_->due_.data());
+  pages.add(parts_->due_.front().links.data());
   parts_->queue_.add_to(pages);
   parts_->endpoint_.add_to(pages);
 }

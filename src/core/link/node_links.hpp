@@ -35,11 +35,12 @@ struct Posting {
   LocalTime not_after = LocalTime::max();  // likewise
 };
 
-// The rows that were posted and never sent, counted once for each recipient.
+// The first three count rows that were posted and never sent, once for each recipient.
 struct RowCounts {
   std::uint64_t withheld_unsynchronized = 0;
   std::uint64_t overflowed = 0;   // the node had no room to queue them
   std::uint64_t over_budget = 0;  // their link had no room in their cycle
+  std::uint64_t unreadable_frames = 0;  // whose differences could not be rebuilt
 };
 
 class NodeLinks {

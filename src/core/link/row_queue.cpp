@@ -1,5 +1,7 @@
 #include "core/link/row_queue.hpp"
 
+#include <utility>
+
 namespace tidal {
 namespace {
 
@@ -21,7 +23,8 @@ RowQueue::RowQueue(std::size_t units, bool may_grow)
 }
 
 bool RowQueue::make_room(const RowTraits& traits) {
-  const auto share_of = [&](std::size_t all) { return traits.is_bulk ? all / 3 * 2 : all; };
+  const bool is_bulk = traits.row_class == RowClass::transfer;
+  const auto share_of = [&](std::size_t all) { return is_bulk ? all / 3 * 2 : all; };
   const std::size_t bytes = used_bytes_ + image_room_bytes;
   if (!may_grow_ && (bytes > share_of(most_bytes_) || rows_.size() >= share_of(most_rows_)))
     return false;
@@ -40,6 +43,21 @@ void RowQueue::append(RowList& list, const QueuedRow& row) {
   rows_.push_back(row);
   (list.empty() ? list.first : rows_[list.last].next) = index;
   list.last = index;
+}
+
+void RowQueue::begin_with(TurbineId unit, RowList& list) {
+  RowList earlier;
+  RowList later;
+  for (std::uint32_t index = list.first; index != no_row;) {
+    RowList& part = rows_[index].unit < unit ? earlier : later;
+    (part.empty() ? part.first : rows_[part.last].next) = index;
+    part.last = index;
+    index = std::exchange(rows_[index].next, no_row);
+  }
+  list = later.empty() ? earlier : later;
+  if (earlier.empty() || later.empty()) return;
+  rows_[later.last].next = earlier.first;
+  list.last = earlier.last;
 }
 
 void RowQueue::clear() {

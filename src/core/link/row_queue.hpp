@@ -5,26 +5,10 @@
 #include <vector>
 
 #include "core/base/working_set.hpp"
+#include "core/link/row_traits.hpp"
 #include "core/link/whole_rows.hpp"
 
 namespace tidal {
-
-// What the links need to know of a row, or of all the rows of a frame.
-struct RowTraits {
-  bool is_routine = false;  // no command, order or answer waits for it
-  bool is_command = false;
-  bool is_for_time = false;
-  bool is_bulk = false;
-  bool twice = false;
-  bool needs_synchronized_clock = false;
-
-  void add(const RowTraits& row) {
-    is_routine = is_routine && row.is_routine;
-    is_for_time = is_for_time && row.is_for_time;
-    is_command = is_command || row.is_command;
-    twice = twice || row.twice;
-  }
-};
 
 inline constexpr std::uint32_t no_row = UINT32_MAX;
 
@@ -49,7 +33,7 @@ class RowQueue {
   // Unless it `may_grow`, it allocates only here.
   RowQueue(std::size_t units, bool may_grow);
 
-  // Whether another row may be posted. Bulk leaves room for all the other rows of a cycle.
+  // Whether another row may be posted. Transfers leave room for all the other rows of a cycle.
   bool make_room(const RowTraits& traits);
   // Where to encode an image, which `keep` then makes that of `row`.
   std::span<std::byte> room() { return std::span{images_}.subspan(used_bytes_); }
@@ -61,6 +45,9 @@ class RowQueue {
   [[nodiscard]] RowImage image_of(const QueuedRow& row) const {
     return {row.unit, std::span{images_}.subspan(row.offset, row.size)};
   }
+
+  // Moves the rows of the units before `unit` to the end of the list.
+  void begin_with(TurbineId unit, RowList& list);
 
   // Call when every list is empty.
   void clear();

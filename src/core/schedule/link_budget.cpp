@@ -14,6 +14,9 @@ constexpr std::size_t report_bytes_per_cycle = 16;
 constexpr std::size_t bytes_per_signal = 4;
 // That brings 50 checkpoints of 8 kB, five times ROSCO's, within a second and a half.
 constexpr std::size_t checkpoint_frames = 2;
+// A gateway sends each order as it comes, and a controller answers both before and after its save.
+constexpr std::uint16_t request_frames = 10;
+constexpr std::uint16_t answer_frames = 4;
 
 // A group of one sends whole rows.
 constexpr std::size_t whole_sample_bytes = 380;
@@ -62,7 +65,11 @@ LinkBudget link_budget(const ArrayConfig& config, TurbineId units, NodeId from, 
   }
   if (from.is_replica() && to.is_replica())
     return rows_of(units * heartbeat_row_bytes) + full_frames(checkpoint_frames);
-  if (to.is_gateway()) return rows_of(units * (report_bytes_per_cycle + (inputs + outputs) / 4));
+  if (to.is_gateway()) {
+    const std::size_t reports = units * (report_bytes_per_cycle + (inputs + outputs) / 4);
+    return {full_frames(frames_for(reports)).bytes, answer_frames};
+  }
+  if (from.is_gateway()) return {limits::datagram_bytes, request_frames};
   return rows_of(units * order_bytes_per_cycle);
 }
 

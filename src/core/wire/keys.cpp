@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "core/schedule/link_budget.hpp"
 #include "core/schedule/placement.hpp"
 
 namespace tidal {
@@ -157,6 +158,7 @@ std::vector<Peer> peers_of(Instance self, const Schedule& schedule, const Keyrin
   for (const Instance partner : partners_of(self, schedule)) {
     const LinkKeys* link = keyring.find(self, partner);
     ensure(link != nullptr, "a node was started without the keys of its links");
+    const Group group = group_between(self.node, partner.node, schedule);
     peers.push_back({.id = partner.node,
                      .address = schedule.address_of(partner),
                      .key = link->key,
@@ -168,7 +170,8 @@ std::vector<Peer> peers_of(Instance self, const Schedule& schedule, const Keyrin
                      .shares_zone = zone_of(partner) == zone_of(self),
                      .zone = zone_of(partner),
                      .second_ip = schedule.second_ip_of(schedule.address_of(partner)),
-                     .group = group_between(self.node, partner.node, schedule)});
+                     .group = group,
+ .budget = link_budget(schedule.config, group.size, self.node, partner.node)});
   }
   return peers;
 }

@@ -1,0 +1,235 @@
+#include "core/link/channel.hpp"
+
+#include <algorithm>
+
+#include "core/link/envelope.hpp"
+
+namespace tidal {
+namespace {
+
+// Within a group, enough credit is saved to repair a lost frame in the next cycle. All the units
+// of a group may report in the same cycle, so a link to a gateway saves for a whole period.
+constexpr std::uint8_t saved_cycles_in_group = 3;
+constexpr std::uint8_t saved_cycles_elsewhere = limits::report_period_cycles;
+
+// A transfer is of use only once it is complete, so a unit keeps its turn until then. This is long
+// enough for the largest checkpoint, and ends the turn of a transfer that can never succeed.
+constexpr std::uint8_t longest_turn_rounds = 32;
+constexpr std::int64_t cycles_per_search_turn = 2;
+
+constexpr std::int64_t cycles_to_remember_loss = 3000;
+
+constexpr RowClass after(RowClass row_class) {
+  return static_cast<RowClass>(static_cast<std::uint8_t>(row_class) + 1);
+}
+
+bool may_leave(const QueuedRow& row, const Sending& sending) {
+  if (row.traits.needs_synchronized_clock && sending.stamp.state != ClockState::synchronized) {
+    ++sending.counts.withheld_unsynchronized;
+    return false;
+  }
+  return sending.now <= row.not_after;
+}
+
+}  // namespace
+
+// One frame as it is being filled, in either layout.
+class Channel::Packing {
+ public:
+  Packing(PayloadRoom& room, Layout layout, bool is_single)
+      : room_(room), whole_(room), is_single_(is_single) {
+    whole_.put(layout);
+  }
+
+  void use(RowWriter& differences) { differences_ = &differences; }
+
+  bool add(const RowImage& row, const RowTraits& row_traits) {
+    if (is_single_ && has_rows) return false;
+    if (differences_ != nullptr && !differences_->add(row)) {
+      if (has_rows) return false;
+      differences_ = nullptr;  // the very longest rows fit only when they are whole
+      is_single_ = true;
+    }
+    if (differences_ == nullptr) {
+      if (whole_.bytes().size() + whole_row_prefix_bytes + row.bytes.size() > room_.size())
+        return false;
+      put_whole_row(whole_, row);
+    }
+    traits.add(row_traits);
+    has_rows = true;
+    return true;
+  }
+
+  Bytes finish() {
+    if (differences_ == nullptr) return whole_.bytes();
+    const Bytes written = differences_->finish();
+    std::ranges::copy(written, room_.begin());
+    return Bytes{room_}.first(written.size());
+  }
+
+  bool has_rows = false;
+  RowTraits traits = traits_of_no_rows;
+
+ private:
+  PayloadRoom& room_;
+  Encoder whole_;
+  RowWriter* differences_ = nullptr;
+  bool is_single_;
+};
+
+// Only a turbine can be a simple device, so any other peer is presumed to read differences.
+Channel::Channel(NodeId self, const Peer& peer, Duration cycle)
+    : peer_(peer.instance()),
+      reads_differences_(!peer.id.is_turbine()),
+      saved_cycles_(self.is_in_unit() && peer.id.is_in_unit() ? saved_cycles_in_group
+                                                              : saved_cycles_elsewhere),
+      cycle_(std::max(cycle, 1ns)) {
+  relink(peer);
+}
+
+void Channel::relink(const Peer& peer) {
+  is_shared_ = is_shared(peer);
+  const LinkBudget budget = is_shared_ ? peer.budget : LinkBudget{};
+  if (budget != credit_.budget()) credit_ = {budget, cycle_, saved_cycles_};
+}
+
+bool Channel::on_frame(const Delivery& frame, LocalTime arrived) {
+  if (frame.follows_gap) lost_at_ = arrived;
+  if (std::exchange(incarnation_, frame.incarnation) == frame.incarnation) return false;
+  reads_differences_ = !peer_.node.is_turbine();
+  return true;
+}
+
+// ---- Filling frames ----
+
+void Channel::post(RowQueue& queue, const QueuedRow& row) {
+  const RowClass row_class = row.traits.row_class;
+  const bool is_ranked = is_shared_ || row_class == RowClass::answer_after_save;
+  queue.append(rows(is_ranked ? row_class : RowClass::cyclic), row);
+}
+
+void Channel::send_only_time() {
+  rows_ = {};
+  owes_time_ = true;
+}
+
+bool Channel::has_rows() const { return !std::ranges::all_of(rows_, &RowList::empty); }
+
+// Rows that await a save have frames of their own, which the shell holds back.
+std::optional<FilledFrame> Channel::next_frame(Round round, const Sending& sending,
+                                               PayloadRoom& room) {
+  if (is_shared_) credit_.refill(sending.now);
+  if (round == Round::bulk) return next_bulk(sending, room);
+  if (auto frame = fill(RowClass::cyclic, RowClass::order, sending, room)) return frame;
+  return fill(RowClass::answer_after_save, RowClass::answer_after_save, sending, room);
+}
+
+// Returns nothing only when those classes have no row left.
+std::optional<FilledFrame> Channel::fill(RowClass first, RowClass last, const Sending& sending,
+                                         PayloadRoom& room) {
+  const bool is_held = first == RowClass::answer_after_save;
+  bool has_rows = false;
+  for (RowClass each = first; each <= last; each = after(each)) {
+    if (each != RowClass::cyclic && !credit_.allows_frame()) drop(each, sending);
+    has_rows |= !rows(each).empty();
+  }
+  const bool is_for_time = first == RowClass::cyclic && owes_time_;
+  if (!has_rows && !is_for_time) return std::nullopt;
+
+  Packing packing{room, is_shared_ ? Layout::whole : Layout::whole_only,
+                  sending.peer.sends_rows_singly};
+  const auto pack_all = [&] {
+    for (RowClass each = first; each <= last && pack(rows(each), packing, sending);)
+      each = after(each);
+    return FilledFrame{packing.finish(), packing.traits};
+  };
+  FilledFrame frame;
+  if (is_shared_ && reads_differences_) {
+    RowWriter writer{sending.sequence, sending.peer.group.first,
+                     sending.references->kept.acknowledgement(),
+                     is_held ? nullptr : &sending.references->sent};
+    packing.use(writer);
+    frame = pack_all();
+  } else {
+    frame = pack_all();
+  }
+  if (!packing.has_rows && !is_for_time) return std::nullopt;
+  if (!packing.has_rows) frame.traits.row_class = RowClass::cyclic;
+  if (!is_held) owes_time_ = false;
+  if (is_shared_) charge(frame, sending);
+  return frame;
+}
+
+// Returns whether the frame has room left.
+bool Channel::pack(RowList& list, Packing& packing, const Sending& sending) {
+  for (; !list.empty(); sending.queue.pop(list)) {
+    const QueuedRow& row = sending.queue.front(list);
+    if (may_leave(row, sending) && !packing.add(sending.queue.image_of(row), row.traits))
+      return false;
+  }
+  return true;
+}
+
+void Channel::drop(RowClass row_class, const Sending& sending) {
+  for (RowList& list = rows(row_class); !list.empty(); sending.queue.pop(list))
+    ++sending.counts.over_budget;
+}
+
+// A site with two networks sends every frame on both, and no other copy.
+void Channel::charge(FilledFrame& frame, const Sending& sending) {
+  const std::size_t bytes =
+      sizeof envelope_mark + packing_bytes + header_and_tag_bytes + frame.payload.size();
+  const bool is_cyclic = frame.traits.row_class == RowClass::cyclic;
+  credit_.spend(bytes, !is_cyclic);
+  if (sending.references->sent.take_loss()) lost_at_ = sending.now;
+  const bool is_lossy = abs(sending.now - lost_at_) < cycles_to_remember_loss * cycle_;
+  frame.traits.twice = frame.traits.twice && is_cyclic && is_lossy &&
+                       sending.peer.second_ip == 0 && credit_.allows_copy(bytes);
+  if (frame.traits.twice) credit_.spend(bytes, false);
+}
+
+// ---- Taking turns ----
+
+// A search takes one frame in a wake, so the units that have no state start a few at a time.
+std::optional<FilledFrame> Channel::next_bulk(const Sending& sending, PayloadRoom& room) {
+  if (!std::exchange(has_begun_turns_, true)) begin_turns(sending);
+  std::optional<FilledFrame> frame;
+  if (credit_.allows_frame() && !std::exchange(has_sent_search_, true))
+    frame = fill(RowClass::search, RowClass::search, sending, room);
+  if (credit_.allows_frame() && !frame)
+    frame = fill(RowClass::transfer, RowClass::report, sending, room);
+  if (!frame) end_turns(sending);
+  return frame;
+}
+
+// A search needs the unit's turn on several links at once, so the time says whose turn it is.
+void Channel::begin_turns(const Sending& sending) {
+  const Group& group = sending.peer.group;
+  const auto turns = static_cast<std::uint64_t>(sending.stamp.time.time_since_epoch() /
+                                                (cycles_per_search_turn * cycle_));
+  sending.queue.begin_with(static_cast<TurbineId>(group.first + turns % group.size),
+                           rows(RowClass::search));
+  sending.queue.begin_with(turn_, rows(RowClass::report));
+  RowList& transfers = rows(RowClass::transfer);
+  sending.queue.begin_with(turn_, transfers);
+  if (transfers.empty()) return;
+  const TurbineId first = sending.queue.front(transfers).unit;
+  turn_rounds_ = std::exchange(turn_, first) == first ? turn_rounds_ + 1 : 0;
+}
+
+// No link carries both transfers and reports.
+void Channel::end_turns(const Sending& sending) {
+  if (const RowList& left = rows(RowClass::report); !left.empty())
+    turn_ = sending.queue.front(left).unit;
+  if (const RowList& left = rows(RowClass::transfer);
+      !left.empty() && turn_rounds_ >= longest_turn_rounds) {
+    const TurbineId waiting = sending.queue.front(left).unit;
+    turn_ = waiting != turn_ ? waiting : static_cast<TurbineId>(turn_ + 1);
+    turn_rounds_ = 0;
+  }
+  for (const RowClass each : {RowClass::search, RowClass::transfer, RowClass::report})
+    drop(each, sending);
+  has_begun_turns_ = has_sent_search_ = false;
+}
+
+}  // namespace tidal

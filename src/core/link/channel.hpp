@@ -1,0 +1,110 @@
+// One link of a node: the rows that wait for it, and the rules by which they fill its frames.
+//
+// A group of one sends whole rows, in the order in which they were posted. A larger group sends
+// differences, and holds the link to its budget. It sends the classes of row_traits.hpp in their
+// order, and drops what has found no room when its wake ends. Each sender repeats such rows until
+// they have served, as it must anyway on a network that loses frames.
+#pragma once
+
+#include <array>
+
+#include "core/link/link_credit.hpp"
+#include "core/link/node_links.hpp"
+#include "core/link/row_codec.hpp"
+#include "core/link/row_queue.hpp"
+
+namespace tidal {
+
+// These are kept apart from their Channel, because no checksum covers them.
+struct LinkReferences {
+  SentReferences sent;
+  KeptReferences kept;
+
+  void restart() {
+    sent.restart();
+    kept.restart();
+  }
+};
+
+// What a channel uses while it makes a frame.
+struct Sending {
+  RowQueue& queue;
+  RowCounts& counts;
+  LinkReferences* references;  // null in a group of one
+  const Peer& peer;
+  std::uint64_t sequence;  // of that frame
+  LocalTime now;
+  Stamp stamp;
+};
+
+struct FilledFrame {
+  Bytes payload;
+  RowTraits traits;
+};
+
+using PayloadRoom = std::array<std::byte, payload_bytes>;
+
+class Channel {
+ public:
+  // A node sends the urgent frames of all its links before any bulk.
+  enum class Round : std::uint8_t { urgent, bulk };
+
+  Channel(NodeId self, const Peer& peer, Duration cycle);
+  void relink(const Peer& peer);
+
+  [[nodiscard]] Instance peer() const { return peer_; }
+  // Whether the link is a group's, and so has references and a budget.
+  [[nodiscard]] static bool is_shared(const Peer& peer) {
+    return peer.group.size > 1 && !peer.sends_rows_singly;
+  }
+
+  // ---- What the peer's frames tell ----
+
+  // Returns whether the peer has a new incarnation.
+  bool on_frame(const Delivery& frame, LocalTime arrived);
+  void on_layout(Layout layout) { reads_differences_ = layout != Layout::whole_only; }
+
+  // ---- Sending ----
+
+  void post(RowQueue& queue, const QueuedRow& row);
+  void touch() { owes_time_ = true; }
+  // Drops the rows that wait. The peer is still sent a frame.
+  void send_only_time();
+  // Nothing once that round is over. After the bulk round, no row waits.
+  std::optional<FilledFrame> next_frame(Round round, const Sending& sending, PayloadRoom& room);
+  [[nodiscard]] bool has_rows() const;
+
+  // For the NodeLinks that owns it.
+  std::array<bool, 2> is_due{};  // in each round
+  std::optional<std::uint32_t> references;  // their place, if it is shared
+
+ private:
+  class Packing;
+
+  RowList& rows(RowClass row_class) { return rows_[static_cast<std::size_t>(row_class)]; }
+  std::optional<FilledFrame> fill(RowClass first, RowClass last, const Sending& sending,
+                                  PayloadRoom& room);
+  bool pack(RowList& list, Packing& packing, const Sending& sending);
+  std::optional<FilledFrame> next_bulk(const Sending& sending, PayloadRoom& room);
+  void begin_turns(const Sending& sending);
+  void end_turns(const Sending& sending);
+  void drop(RowClass row_class, const Sending& sending);
+  void charge(FilledFrame& frame, const Sending& sending);
+
+  Instance peer_;
+  bool is_shared_ = false;
+  bool reads_differences_;
+  bool owes_time_ = false;
+  bool has_begun_turns_ = false;
+  bool has_sent_search_ = false;  // since then
+  std::uint8_t saved_cycles_;
+  std::uint8_t turn_rounds_ = 0;  // for which that unit has been first
+  TurbineId turn_ = 0;            // the unit whose transfer or report goes first
+  Incarnation incarnation_{};
+  Duration cycle_;
+  LocalTime lost_at_{-max_duration};  // when the link was last found to lose frames
+  LinkCredit credit_;
+  std::array<RowList, row_classes> rows_{};
+};
+
+}  // namespace tidal

@@ -1,0 +1,40 @@
+#include "core/link/row_traits.hpp"
+
+namespace tidal {
+namespace {
+
+template <typename... Kinds>
+bool is_any_of(const Message& message) {
+  return (std::holds_alternative<Kinds>(message) || ...);
+}
+
+RowClass class_of(const Message& message) {
+  if (is_any_of<Vote, Heartbeat, SampleFrame, SignalValues, SafeStop, Leap, TimeOnly>(message))
+    return RowClass::cyclic;
+  if (is_any_of<Report, SignalReport>(message)) return RowClass::report;
+  if (is_any_of<Backlog, CheckpointPart>(message)) return RowClass::transfer;
+  if (is_any_of<DiskReport, MemberReport, BaseOffer>(message)) return RowClass::search;
+  const auto* forwarded = std::get_if<ForwardedRequest>(&message);
+  const auto* request = forwarded != nullptr ? &forwarded->request : std::get_if<Request>(&message);
+  const bool is_stop = request != nullptr ? request->change.run == false : is_any_of<SavedStop>(message);
+  return is_stop ? RowClass::stop : RowClass::order;
+}
+
+// Peers read these only in their next wake anyway.
+bool is_routine(const Message& message) {
+  if (const auto* vote = std::get_if<Vote>(&message)) return !vote->ballot && !vote->base;
+  return is_any_of<Heartbeat, TimeOnly, Report, DiskReport, MemberReport, BaseOffer, Challenge>(
+      message);
+}
+
+}  // namespace
+
+RowTraits traits_of(const Message& message) {
+  const auto* vote = std::get_if<Vote>(&message);
+  return {.row_class = class_of(message),
+          .is_routine = is_routine(message),
+          .is_command = vote != nullptr && vote->ballot,
+          .is_for_time = is_any_of<TimeOnly>(message)};
+}
+
+}  // namespace tidal

@@ -1,0 +1,44 @@
+// What a link needs to know of a message in order to send it: how urgent it is, and little else.
+#pragma once
+
+#include "core/wire/frames.hpp"
+
+namespace tidal {
+
+// The order in which a link spends its budget. A copy of a frame ranks after `answer_after_save`.
+enum class RowClass : std::uint8_t {
+  cyclic,  // samples, votes and heartbeats. They are always sent
+  stop,
+  order,  // and whatever else is rare and short
+  answer_after_save,
+  // The units take turns at these three, which are *bulk*.
+  search,    // for a base
+  transfer,  // a backlog or a checkpoint
+  report,
+};
+inline constexpr std::size_t row_classes = static_cast<std::size_t>(RowClass::report) + 1;
+
+// Of a row, or of all the rows of a frame.
+struct RowTraits {
+  RowClass row_class = RowClass::cyclic;
+  bool is_routine = false;  // no command, order or answer waits for it
+  bool is_command = false;
+  bool is_for_time = false;
+  bool twice = false;
+  bool needs_synchronized_clock = false;
+
+  void add(const RowTraits& row) {
+    row_class = std::min(row_class, row.row_class);
+    is_routine = is_routine && row.is_routine;
+    is_for_time = is_for_time && row.is_for_time;
+    is_command = is_command || row.is_command;
+    twice = twice || row.twice;
+  }
+};
+
+inline constexpr RowTraits traits_of_no_rows{RowClass::report, true, false, true};
+
+RowTraits traits_of(const Message& message);
+inline RowTraits traits_of(const SampleFrame& /*sample*/) { return {}; }
+
+}  // namespace tidal
