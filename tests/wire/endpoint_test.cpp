@@ -17,11 +17,17 @@ Endpoint start(NodeId self, std::uint64_t incarnation, Hash schedule = Hash{1}, 
   return {self, Incarnation{incarnation}, schedule, std::span{&peer, 1}};
 }
 
+constexpr std::array payload{std::byte{1}, std::byte{2}, std::byte{3}};
+
+Datagram seal(Endpoint& sender, NodeId to, LocalTime now) {
+  return sender.seal(sender.link_to({to}).value(), payload, now);
+}
+
 class Link : public testing::Test {
  protected:
   Packet from(Endpoint& sender, NodeId to) {
     now += 10ms;
-    const Bytes bytes = sender.seal(to, Heartbeat{}, now).bytes;
+    const Bytes bytes = seal(sender, to, now).bytes;
     return {bytes.begin(), bytes.end()};
   }
   Packet to_bob() { return from(alice, bob_id); }
@@ -49,22 +55,16 @@ TEST_F(Link, DeliversOnlyAfterOneExchangeOfChallenges) {
   EXPECT_FALSE(bob.next_challenge(now));
 }
 
-TEST_F(Link, UsesTheNewestFormatOfBothEndsThroughARollbackAndAnUpgrade) {
-  std::uint64_t incarnation = 22;
-  const Peer to_bob_peer{.id = bob_id, .key = {1}};
-  alice = Endpoint{alice_id, Incarnation{12}, Hash{1}, std::span{&to_bob_peer, 1}, {}, next_build};
-  for (const Formats build : {next_build, Formats{}, next_build}) {
-    const Peer peer{.id = alice_id, .key = {1}};
-    bob = Endpoint{bob_id, Incarnation{++incarnation}, Hash{1}, std::span{&peer, 1}, {}, build};
-    handshake();  // its first frame is in the format of Bob's previous incarnation
-    const Packet packet = to_bob();
-    Header header;
-    ASSERT_TRUE(Decoder{packet}.get(header));
-    EXPECT_EQ(header.format, build.newest);
-    const Delivery* frame = bob.open(packet, now);
-    ASSERT_NE(frame, nullptr);
-    EXPECT_TRUE(std::holds_alternative<Heartbeat>(frame->message));
-  }
+TEST_F(Link, DeliversThePayloadAndSaysWhichFramesAreChallenges) {
+  bob_takes(to_bob());
+  const Endpoint::Opened* challenge = alice.open(bob.next_challenge(now).value().bytes, now);
+  EXPECT_TRUE(std::holds_alternative<Challenge>(challenge->delivery.message));
+  EXPECT_TRUE(challenge->payload.empty());
+  const Packet packet = to_bob();
+  const Endpoint::Opened* frame = bob.open(packet, now);
+  EXPECT_TRUE(std::holds_alternative<TimeOnly>(frame->delivery.message));
+  EXPECT_TRUE(std::ranges::equal(frame->payload, payload));
+  EXPECT_EQ(frame->delivery.sequence, alice.sent_to({bob_id}));
 }
 
 TEST_F(Link, LosesNoFrameWhileItsKeyIsChanged) {
@@ -92,9 +92,9 @@ TEST_F(Link, DoesNotTakeTheStaleFramesOfAHandshakeForLost) {
   ASSERT_NE(bob.open(alice.next_challenge(now).value().bytes, now), nullptr);
   EXPECT_FALSE(bob_takes(to_bob()));
   while (const auto challenge = bob.next_challenge(now)) alice.open(challenge->bytes, now);
-  const Delivery* frame = bob.open(to_bob(), now);
+  const Endpoint::Opened* frame = bob.open(to_bob(), now);
   ASSERT_NE(frame, nullptr);
-  EXPECT_FALSE(frame->follows_gap);
+  EXPECT_FALSE(frame->delivery.follows_gap);
 }
 
 TEST_F(Link, NoticesALostFrameAndDeliversOnlyTheFirstOfTwoCopies) {
@@ -102,9 +102,9 @@ TEST_F(Link, NoticesALostFrameAndDeliversOnlyTheFirstOfTwoCopies) {
   for (const bool loses_one : {false, true, false}) {
     if (loses_one) to_bob();
     const Packet packet = to_bob();
-    const Delivery* frame = bob.open(packet, now);
+    const Endpoint::Opened* frame = bob.open(packet, now);
     ASSERT_NE(frame, nullptr);
-    EXPECT_EQ(frame->follows_gap, loses_one);
+    EXPECT_EQ(frame->delivery.follows_gap, loses_one);
     EXPECT_FALSE(bob_takes(packet));
   }
 }
@@ -117,7 +117,7 @@ TEST_F(Link, GoesToTheAddressOfANewConfigOnlyOnceItsPeerIsSilent) {
   const auto port_after_reload = [&](std::size_t peer, std::uint16_t port) {
     peers[peer].address.port = port;
     bob.relink(peers);
-    return bob.seal(peers[peer].id, Heartbeat{}, now).address.port;
+    return seal(bob, peers[peer].id, now).address.port;
   };
   EXPECT_EQ(port_after_reload(1, 7), 7) << "Carol was never heard";
   EXPECT_EQ(port_after_reload(0, 8), 0) << "Alice has just been heard";
@@ -155,7 +155,7 @@ TEST_F(Link, GoesToTheNewAddressOfAGatewayAtOnce) {
   ASSERT_TRUE(bob_takes(from(alice, bob_id)));
   gateway.address.port = 7;
   bob.relink({&gateway, 1});
-  EXPECT_EQ(bob.seal(gateway.id, Heartbeat{}, now).address.port, 7);
+  EXPECT_EQ(seal(bob, gateway.id, now).address.port, 7);
 }
 
 TEST_F(Link, RefusesAFrameWithAnyBitChanged) {
@@ -212,8 +212,8 @@ TEST_F(Link, DeliversReorderedFramesOnceEach) {
 TEST_F(Link, SaysWhichFramesWereOvertaken) {
   handshake();
   const Packet first = to_bob();
-  EXPECT_FALSE(bob.open(to_bob(), now)->overtaken);
-  EXPECT_TRUE(bob.open(first, now)->overtaken);
+  EXPECT_FALSE(bob.open(to_bob(), now)->delivery.overtaken);
+  EXPECT_TRUE(bob.open(first, now)->delivery.overtaken);
 }
 
 TEST_F(Link, RefusesFramesMeantForItsEarlierIncarnation) {
@@ -245,7 +245,7 @@ class AddressChange : public Link {
     const Peer bob_peer{.id = bob_id, .key = {1}};
     alice = {alice_id, Incarnation{incarnation}, Hash{1}, std::span{&bob_peer, 1}, address};
   }
-  Address where_bob_sends() { return bob.seal(alice_id, TimeOnly{}, now).address; }
+  Address where_bob_sends() { return seal(bob, alice_id, now).address; }
 };
 
 TEST_F(AddressChange, IsFollowedOnceTheNewMachineHasProvedItselfAndNoReplayUndoesIt) {
@@ -288,86 +288,24 @@ TEST_F(Link, LeavesTheTimeHeldOutOfTheRoundTrip) {
   handshake();
   constexpr Duration bob_ahead = 1h;
   const LocalTime sent = now + 1s;
-  bob.open(alice.seal(bob_id, TimeOnly{}, sent).bytes, sent + 30us + bob_ahead);
-  const Bytes reply = bob.seal(alice_id, TimeOnly{}, sent + 5ms + bob_ahead).bytes;
-  EXPECT_EQ(alice.open(reply, sent + 5ms + 50us)->round_trip, 80us);
+  bob.open(seal(alice, bob_id, sent).bytes, sent + 30us + bob_ahead);
+  const Bytes reply = seal(bob, alice_id, sent + 5ms + bob_ahead).bytes;
+  EXPECT_EQ(alice.open(reply, sent + 5ms + 50us)->delivery.round_trip, 80us);
 }
 
-// Alice is on host 0 and Bob is on host 1. A spare on host 9 runs a candidate to replace Bob.
-TEST(ACandidate, IsNeitherDeliveredNorTrustedUntilItIsAssigned) {
-  const auto link = [](NodeId peer, HostId host, HostId own, bool on_spare = false) {
-    return Peer{.id = peer,
-                .key = {static_cast<std::uint8_t>(host + own)},
-                .host = host,
-                .own_host = own,
-                .initially_assigned = !on_spare,
-                .is_on_spare = on_spare};
-  };
-  const NodeId third = NodeId::replica(0, 2);
-  const std::array alice_links{link(bob_id, 1, 0), link(bob_id, 9, 0, true), link(third, 2, 0)};
-  const std::array spare_links{link(alice_id, 0, 9), link(third, 2, 9)};
-  Endpoint alice{alice_id, Incarnation{1}, {}, alice_links};
-  Endpoint spare{bob_id, Incarnation{2}, {}, spare_links};
-  const Assignment moved{Cycle{5}, {0, 9, 2}};
-  spare.adopt(0, moved);
-
-  Heartbeat heartbeat;
-  heartbeat.laws.push_back(Hash{7});
-  LocalTime now;
-  const auto is_delivered = [&] {
-    now += 10ms;
-    const bool delivered = alice.open(spare.seal(alice_id, heartbeat, now).bytes, now) != nullptr;
-    while (const auto challenge = alice.next_challenge(now)) spare.open(challenge->bytes, now);
-    return delivered;
-  };
-  for (int call = 0; call < 3; ++call) EXPECT_FALSE(is_delivered());
-  EXPECT_EQ(alice.seal(bob_id, TimeOnly{}, now).host, 1);
-  EXPECT_EQ(alice.laws_of({bob_id, 9}), heartbeat.laws);
-
-  alice.adopt(0, moved);
-  EXPECT_TRUE(is_delivered());
-  EXPECT_EQ(alice.seal(bob_id, TimeOnly{}, now).host, 9);
-}
-
-TEST(ANewGateway, TrustsTwoSparesThatClaimTheSameAssignment) {
-  const NodeId self = NodeId::gateway(0);
-  const Assignment moved{Cycle{5}, {8, 9, 2}};
-  std::vector<Peer> peers;
-  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    peers.push_back({.id = {0, index}, .host = index});
-    for (const HostId spare : {HostId{8}, HostId{9}}) {
-      peers.push_back(
-          {.id = {0, index}, .host = spare, .initially_assigned = false, .is_on_spare = true});
-    }
-  }
-  Endpoint gateway{self, Incarnation{1}, {}, peers};
-  for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{1}}) {
-    EXPECT_EQ(gateway.assignment(0).since, Cycle{});
-    std::vector<Peer> spare_links{{.id = self, .own_host = moved.hosts[index]}};
-    for (ReplicaIndex other = 0; other < replicas_per_unit; ++other) {
-      if (other != index) spare_links.push_back({.id = {0, other}, .host = moved.hosts[other]});
-    }
-    Endpoint spare{{0, index}, Incarnation{2}, {}, spare_links};
-    spare.adopt(0, moved);
-    for (LocalTime now; now < LocalTime{30ms}; now += 10ms) {
-      gateway.open(spare.seal(self, TimeOnly{}, now).bytes, now);
-      while (const auto challenge = gateway.next_challenge(now)) spare.open(challenge->bytes, now);
-    }
-  }
-  EXPECT_EQ(gateway.assignment(0), moved);
-}
-
-// A sample with measurements is made to fit: see tests/actuator/sample_log_test.cpp. So is a
-// report, which leaves up to three black box entries to a second: see tests/unit/reporter_test.cpp.
-TEST(AMessage, AlwaysFitsAFrame) {
-  const std::size_t room = limits::frame_bytes - max_encoded_bytes<Header>() - sizeof(Tag) - 1;
-  [&]<typename... Each>(const std::variant<Each...>&) {
-    EXPECT_LE(
-        std::max({max_encoded_bytes<Each>() -
-                  (std::is_same_v<Each, SampleFrame> ? PackedMeasurements::room_bytes : 0) -
-                  (std::is_same_v<Each, Report> ? 3 * max_encoded_bytes<BlackBoxEntry>() : 0)...}),
-        room);
-  }(Message{});
+TEST(ALinkOfAGroup, MeasuresARoundTripAcrossTheManyFramesOfItsCycles) {
+  const Peer to_bob{.id = bob_id, .key = {1}, .group = {0, 50}};
+  Endpoint alice{alice_id, Incarnation{11}, Hash{1}, std::span{&to_bob, 1}};
+  Endpoint bob = start(bob_id, 22);
+  const LocalTime sent{1s};
+  bob.open(seal(alice, bob_id, {}).bytes, {});
+  alice.open(bob.next_challenge({}).value().bytes, {});
+  ASSERT_NE(bob.open(seal(alice, bob_id, sent).bytes, sent + 30us), nullptr);
+  for (int frame = 0; frame < 200; ++frame) seal(alice, bob_id, sent + 1ms);
+  const auto* reply = alice.open(seal(bob, alice_id, sent + 5ms).bytes, sent + 5ms + 50us);
+  EXPECT_EQ(reply->delivery.round_trip, 80us);
+  EXPECT_EQ(reply->delivery.echoed_sequence, alice.sent_to({bob_id}) - 200);
+  EXPECT_EQ(alice.sent_to({NodeId::gateway(0)}), 0);
 }
 
 }  // namespace

@@ -183,8 +183,8 @@ void Channel::charge(FilledFrame& frame, const Sending& sending) {
   credit_.spend(bytes, !is_cyclic);
   if (sending.references->sent.take_loss()) lost_at_ = sending.now;
   const bool is_lossy = abs(sending.now - lost_at_) < cycles_to_remember_loss * cycle_;
-  frame.traits.twice = frame.traits.twice && is_cyclic && is_lossy &&
-                       sending.peer.second_ip == 0 && credit_.allows_copy(bytes);
+  frame.traits.twice = frame.traits.twice && is_cyclic && is_lossy && sending.peer.second_ip == 0 &&
+                       credit_.allows_copy(bytes);
   if (frame.traits.twice) credit_.spend(bytes, false);
 }
 

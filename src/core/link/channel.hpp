@@ -75,7 +75,7 @@ class Channel {
   [[nodiscard]] bool has_rows() const;
 
   // For the NodeLinks that owns it.
-  std::array<bool, 2> is_due{};  // in each round
+  std::array<bool, 2> is_due{};             // in each round
   std::optional<std::uint32_t> references;  // their place, if it is shared
 
  private:

@@ -217,8 +217,8 @@ bool NodeLinks::Parts::read_differences(const Endpoint::Opened& frame, Bytes res
   if (is_unreadable) ++counts_.unreadable_frames;
   // A group's own nodes send in every cycle anyway, but a gateway must acknowledge by itself. And a
   // station that sends no rows is waiting to hear from this controller; see `is_worth_rows`.
-  const bool is_to_answer = self_.is_in_unit() ? peer.id.is_turbine() && rebuilt_.size() == 0
-                                               : rebuilt_.has_offers();
+  const bool is_to_answer =
+      self_.is_in_unit() ? peer.id.is_turbine() && rebuilt_.size() == 0 : rebuilt_.has_offers();
   if (is_unreadable || is_to_answer) touch(frame.link);
   return true;
 }
@@ -385,6 +385,14 @@ const RowCounts& NodeLinks::row_counts() const { return parts_->counts_; }
 void NodeLinks::add_regions(Regions& regions) {
   parts_->endpoint_.add_regions(regions);
   add_region(regions, parts_->channels_.front(), parts_->channels_.back());
+}
+
+void NodeLinks::flip_reference_bit(std::size_t bit) {
+  const std::size_t links = parts_->channels_.size();
+  LinkReferences* references = parts_->references_of(static_cast<LinkIndex>(bit % links));
+  if (references == nullptr) return;
+  StreamTable& table = bit / links % 2 == 0 ? references->sent.table() : references->kept.table();
+  table.flip_bit(bit / links / 2);
 }
 
 void NodeLinks::add_to(WorkingSet& pages) const {

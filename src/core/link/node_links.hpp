@@ -38,8 +38,8 @@ struct Posting {
 // The first three count rows that were posted and never sent, once for each recipient.
 struct RowCounts {
   std::uint64_t withheld_unsynchronized = 0;
-  std::uint64_t overflowed = 0;   // the node had no room to queue them
-  std::uint64_t over_budget = 0;  // their link had no room in their cycle
+  std::uint64_t overflowed = 0;         // the node had no room to queue them
+  std::uint64_t over_budget = 0;        // their link had no room in their cycle
   std::uint64_t unreadable_frames = 0;  // whose differences could not be rebuilt
 };
 
@@ -83,6 +83,8 @@ class NodeLinks {
   // What must not change while the node sleeps, and what each wake uses.
   void add_regions(Regions& regions);
   void add_to(WorkingSet& pages) const;
+  // For fault injection: the bit is in the references of a group's links, which no checksum covers.
+  void flip_reference_bit(std::size_t bit);
 
  private:
   class Parts;

@@ -116,7 +116,8 @@ class KeptReferences {
   // Nothing if this end does not have that frame's row.
   std::optional<Words> find(StreamId id, std::uint64_t frame);
   // The row replaces the one that it was not written against.
-  void keep(StreamId id, std::uint64_t frame, bool is_overtaken, std::uint64_t reference, Words row);
+  void keep(StreamId id, std::uint64_t frame, bool is_overtaken, std::uint64_t reference,
+            Words row);
 
   void on_rebuilt(std::uint64_t frame, bool is_overtaken);
   void refuse(std::uint64_t frame) { refused_ = frame; }

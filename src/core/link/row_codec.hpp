@@ -46,7 +46,7 @@ struct RowContext {
   std::uint64_t age = 0;    // of the reference, or zero for none
   std::size_t size = 0;
   std::size_t place_count = 0;
-  ImageWords change;  // these two are valid up to `size`
+  ImageWords change;    // these two are valid up to `size`
   ImageWords is_place;  // 0xff in each byte that is one
   std::array<std::uint16_t, most_image_bytes> places;
 };
@@ -77,7 +77,7 @@ class RowWriter {
   std::uint32_t check_ = 0;
   int last_unit_ = -1;
   std::size_t kinds_seen_ = 0;
-  std::array<std::uint8_t, std::tuple_size_v<RowContexts>> kinds_{};  // of the contexts
+  std::array<std::uint8_t, std::tuple_size_v<RowContexts>> kinds_{};     // of the contexts
   std::array<std::byte, payload_bytes + 2 * most_image_bytes> payload_;  // a row may overshoot
   RowContexts contexts_;
 };

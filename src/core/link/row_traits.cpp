@@ -16,7 +16,8 @@ RowClass class_of(const Message& message) {
   if (is_any_of<DiskReport, MemberReport, BaseOffer>(message)) return RowClass::search;
   const auto* forwarded = std::get_if<ForwardedRequest>(&message);
   const auto* request = forwarded != nullptr ? &forwarded->request : std::get_if<Request>(&message);
-  const bool is_stop = request != nullptr ? request->change.run == false : is_any_of<SavedStop>(message);
+  const bool is_stop =
+      request != nullptr ? request->change.run == false : is_any_of<SavedStop>(message);
   return is_stop ? RowClass::stop : RowClass::order;
 }
 

@@ -171,7 +171,7 @@ std::vector<Peer> peers_of(Instance self, const Schedule& schedule, const Keyrin
                      .zone = zone_of(partner),
                      .second_ip = schedule.second_ip_of(schedule.address_of(partner)),
                      .group = group,
- .budget = link_budget(schedule.config, group.size, self.node, partner.node)});
+                     .budget = link_budget(schedule.config, group.size, self.node, partner.node)});
   }
   return peers;
 }
