@@ -45,7 +45,7 @@ class Channel::Packing {
 
   bool add(const RowImage& row, const RowTraits& row_traits) {
     if (is_single_ && has_rows) return false;
-    if (differences_ != nullptr && !differences_->add(row)) {
+    if (differences_ != nullptr && !differences_->add(row, row_traits.period_bytes)) {
       if (has_rows) return false;
       differences_ = nullptr;  // the very longest rows fit only when they are whole
       is_single_ = true;
@@ -93,8 +93,7 @@ void Channel::relink(const Peer& peer) {
   if (budget != credit_.budget()) credit_ = {budget, cycle_, saved_cycles_};
 }
 
-bool Channel::on_frame(const Delivery& frame, LocalTime arrived) {
-  if (frame.follows_gap) lost_at_ = arrived;
+bool Channel::on_frame(const Delivery& frame) {
   if (std::exchange(incarnation_, frame.incarnation) == frame.incarnation) return false;
   reads_differences_ = !peer_.node.is_turbine();
   return true;

@@ -61,7 +61,7 @@ class Channel {
   // ---- What the peer's frames tell ----
 
   // Returns whether the peer has a new incarnation.
-  bool on_frame(const Delivery& frame, LocalTime arrived);
+  bool on_frame(const Delivery& frame);
   void on_layout(Layout layout) { reads_differences_ = layout != Layout::whole_only; }
 
   // ---- Sending ----

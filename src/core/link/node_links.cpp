@@ -179,7 +179,7 @@ const Delivery* NodeLinks::Parts::open(Bytes bytes, LocalTime arrived) {
   const Endpoint::Opened* frame = endpoint_.open(bytes, arrived);
   if (frame == nullptr) return nullptr;
   if (LinkReferences* references = references_of(frame->link)) {
-    if (channels_[frame->link].on_frame(frame->delivery, arrived)) references->restart();
+    if (channels_[frame->link].on_frame(frame->delivery)) references->restart();
   }
   if (std::holds_alternative<Challenge>(frame->delivery.message) || read_payload(*frame))
     return &frame->delivery;

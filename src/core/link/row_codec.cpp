@@ -35,8 +35,11 @@ struct RowLead {
   }
 };
 
-// A shape is two numbers: the size times four plus the stream, and the age if there is a stream.
-constexpr unsigned stream_bits = 2;
+// A shape is two numbers: the size times four plus the source, and the distance unless that is
+// zero.
+constexpr unsigned source_bits = 2;
+constexpr std::uint8_t itself = 3;
+constexpr std::size_t shortest_period_bytes = 8;
 
 // Runs are their count, and for each the bytes that it skips and the bytes that it covers. A count
 // of zero stands for the entire row.
@@ -107,6 +110,10 @@ constexpr std::uint64_t changed_by(std::uint64_t reference, std::uint64_t change
 
 static_assert(change_from(0x0100, 0x00ff) == 0xff && change_from(0x00ff, 0x0100) == 0x01);
 
+void clear_beyond(std::size_t bytes, std::uint64_t* words) {
+  if (bytes % 8 != 0) words[bytes / 8] &= (std::uint64_t{1} << (bytes % 8 * 8)) - 1;
+}
+
 // Fills `result` from as many of `words`. Beyond the reference's end, a change is the row itself.
 template <auto combine>
 void combine_all(Words reference, const std::uint64_t* words, std::size_t bytes,
@@ -115,7 +122,20 @@ void combine_all(Words reference, const std::uint64_t* words, std::size_t bytes,
   const std::size_t common = std::min(reference.size(), count);
   for (std::size_t at = 0; at < common; ++at) result[at] = combine(reference[at], words[at]);
   std::copy(words + common, words + count, result + common);
-  if (bytes % 8 != 0) result[count - 1] &= (std::uint64_t{1} << (bytes % 8 * 8)) - 1;
+  clear_beyond(bytes, result);
+}
+
+// Likewise, for a row that is its own reference. `image` is either `words` or `result`.
+template <auto combine>
+void combine_with_itself(const std::uint64_t* image, std::size_t period, const std::uint64_t* words,
+                         std::size_t bytes, std::uint64_t* result) {
+  const Bytes earlier = std::as_bytes(std::span{image, words_in(bytes)});
+  for (std::size_t at = 0; at < words_in(bytes); ++at) {
+    std::uint64_t reference = 0;
+    if (8 * at >= period) std::memcpy(&reference, &earlier[8 * at - period], sizeof reference);
+    result[at] = 8 * at >= period ? combine(reference, words[at]) : words[at];
+  }
+  clear_beyond(bytes, result);
 }
 
 std::uint32_t with_row(std::uint32_t check, std::size_t unit, Bytes image) {
@@ -209,13 +229,36 @@ bool take_runs(Cursor& cursor, RowContext& context) {
   return cursor.is_ok();
 }
 
+// Returns false, and writes nothing, if the context has that shape already.
+bool put_shape(std::byte*& at, std::size_t size, std::uint8_t source, std::uint64_t distance,
+               RowContext& context) {
+  if (size == context.size && source == context.source && distance == context.distance)
+    return false;
+  put_number(at, size << source_bits | source);
+  if (source != 0) put_number(at, distance);
+  context.source = source;
+  context.distance = distance;
+  context.resize(size);
+  return true;
+}
+
+void put_change(std::byte*& at, ImageWords& change, RowLead& lead, RowContext& context) {
+  Runs runs;
+  lead.places = choose_places(context, change, runs);
+  if (lead.places == Places::none) return;
+  if (lead.places == Places::anew) context.clear_places();
+  if (lead.places != Places::same) put_runs(at, runs, context);
+  for (const std::uint16_t place : std::span{context.places}.first(context.place_count))
+    *at++ = bytes_of(context.change)[place] = bytes_of(change)[place];
+}
+
 bool take_shape(Cursor& cursor, RowContext& context) {
   const std::size_t shape = cursor.number();
-  if (shape >> stream_bits > most_image_bytes) return false;
-  context.stream = static_cast<std::uint8_t>(shape % (1U << stream_bits));
-  context.age = context.stream != 0 ? cursor.number() : 0;
-  context.resize(shape >> stream_bits);
-  return true;
+  if (shape >> source_bits > most_image_bytes) return false;
+  context.source = static_cast<std::uint8_t>(shape % (1U << source_bits));
+  context.distance = context.source != 0 ? cursor.number() : 0;
+  context.resize(shape >> source_bits);
+  return context.source != itself || context.distance >= shortest_period_bytes;
 }
 
 // Brings the context up to the next row, whose lead and unit have been read.
@@ -274,7 +317,7 @@ std::size_t RowWriter::context_for(std::uint8_t kind) {
   return context;
 }
 
-bool RowWriter::add(const RowImage& row) {
+bool RowWriter::add(const RowImage& row, std::size_t period_bytes) {
   const std::size_t size = row.bytes.size();
   const std::size_t words = words_in(size);
   if (rows_ == most_rows_in_frame || words_ + words > most_words_in_frame) return false;
@@ -284,39 +327,27 @@ bool RowWriter::add(const RowImage& row) {
 
   const auto unit = static_cast<std::uint8_t>(row.unit - first_unit_);
   const auto kind = std::to_integer<std::uint8_t>(row.bytes[kind_offset]);
-  const std::optional<std::uint8_t> index =
-      references_ != nullptr ? references_->table().index_of(kind) : std::nullopt;
-  const StreamId stream{unit, index.value_or(0)};
-  Reference reference = index ? references_->reference_for(stream, frame_) : Reference{};
-  if (frame_ - reference.frame > oldest_age || reference.frame == frame_) reference = {};
-  ImageWords change;
-  combine_all<change_from>(reference.row, image.data(), size, change.data());
-
   RowLead lead{.context = context_for(kind)};
   RowContext& context = contexts_[lead.context];
   std::byte* at = &payload_[used_ + 1];
   if (unit != last_unit_ + 1) lead.unit = unit == last_unit_ ? UnitIs::same : UnitIs::given;
   if (lead.unit == UnitIs::given) *at++ = std::byte{unit};
-  const auto stream_number = static_cast<std::uint8_t>(index ? *index + 1 : 0);
-  const std::uint64_t age = reference.frame != 0 ? frame_ - reference.frame : 0;
-  lead.has_shape = size != context.size || stream_number != context.stream || age != context.age;
-  if (lead.has_shape) {
-    put_number(at, size << stream_bits | stream_number);
-    if (index) put_number(at, age);
-    context.stream = stream_number;
-    context.age = age;
-    context.resize(size);
-  }
 
-  Runs runs;
-  lead.places = choose_places(context, change, runs);
-  if (lead.places == Places::anew) context.clear_places();
-  if (lead.places >= Places::more) put_runs(at, runs, context);
-  if (lead.places != Places::none) {
-    for (const std::uint16_t place : std::span{context.places}.first(context.place_count)) {
-      *at++ = bytes_of(context.change)[place] = bytes_of(change)[place];
-    }
+  const std::optional<std::uint8_t> index =
+      references_ != nullptr ? references_->table().index_of(kind) : std::nullopt;
+  const StreamId stream{unit, index.value_or(0)};
+  ImageWords change;
+  if (!index && period_bytes >= shortest_period_bytes && 2 * period_bytes <= size) {
+    lead.has_shape = put_shape(at, size, itself, period_bytes, context);
+    combine_with_itself<change_from>(image.data(), period_bytes, image.data(), size, change.data());
+  } else {
+    Reference reference = index ? references_->reference_for(stream, frame_) : Reference{};
+    if (frame_ - reference.frame > oldest_age || reference.frame == frame_) reference = {};
+    lead.has_shape = put_shape(at, size, static_cast<std::uint8_t>(index ? *index + 1 : 0),
+                               reference.frame != 0 ? frame_ - reference.frame : 0, context);
+    combine_all<change_from>(reference.row, image.data(), size, change.data());
   }
+  put_change(at, change, lead, context);
   const auto end = static_cast<std::size_t>(at - payload_.data());
   if (end > payload_bytes) return false;
 
@@ -370,7 +401,6 @@ RowReader::Result RowReader::rebuild(Bytes payload, std::uint64_t frame,
   RowContexts contexts;
   std::uint32_t check = 0;
   std::size_t next_unit = 0;
-  std::size_t used_words = 0;
   for (Cursor cursor{decoder.rest()}; !cursor.is_at_end();) {
     const RowLead lead = RowLead::unpacked(cursor.byte());
     const std::size_t unit = lead.unit == UnitIs::next   ? next_unit
@@ -380,28 +410,44 @@ RowReader::Result RowReader::rebuild(Bytes payload, std::uint64_t frame,
     RowContext& context = contexts[lead.context];
     if (unit >= limits::units_per_group || !take_change(cursor, lead, context))
       return Result::malformed;
-    const std::size_t words = words_in(context.size);
-    const RebuiltRow row{
-        .reference = context.age != 0 ? frame - context.age : 0,
-        .first_word = static_cast<std::uint32_t>(std::exchange(used_words, used_words + words)),
-        .size = static_cast<std::uint16_t>(context.size),
-        .stream = {static_cast<std::uint8_t>(unit), static_cast<std::uint8_t>(context.stream - 1)},
-        .is_offered = lead.is_offered};
-    const bool is_of_stream = context.stream != 0 || lead.is_offered;
-    if (words == 0 || rows_.size() == most_rows_in_frame || used_words > most_words_in_frame ||
-        context.age >= frame || (is_of_stream && !references.table().has(row.stream))) {
-      return Result::malformed;
-    }
-
-    const std::optional<Words> reference =
-        row.reference != 0 ? references.find(row.stream, row.reference) : Words{};
-    if (!reference) return Result::unreadable;
-    if (words_.size() < used_words) words_.resize(used_words);
-    combine_all<changed_by>(*reference, context.change.data(), row.size, &words_[row.first_word]);
-    rows_.push_back(row);
+    const Result result =
+        add_row(context, static_cast<std::uint8_t>(unit), lead.is_offered, frame, references);
+    if (result != Result::rebuilt) return result;
     check = with_row(check, unit, (*this)[rows_.size() - 1].bytes);
   }
   return check == expected_check ? Result::rebuilt : Result::unreadable;
+}
+
+RowReader::Result RowReader::add_row(const RowContext& context, std::uint8_t unit, bool is_offered,
+                                     std::uint64_t frame, KeptReferences& references) {
+  const bool is_of_stream = context.source != 0 && context.source != itself;
+  const std::uint64_t age = is_of_stream ? context.distance : 0;
+  const std::size_t start =
+      rows_.empty() ? 0 : rows_.back().first_word + words_in(rows_.back().size);
+  const std::size_t end = start + words_in(context.size);
+  const RebuiltRow row{.reference = age != 0 ? frame - age : 0,
+                       .first_word = static_cast<std::uint32_t>(start),
+                       .size = static_cast<std::uint16_t>(context.size),
+                       .stream = {unit, static_cast<std::uint8_t>(context.source - 1)},
+                       .is_offered = is_offered};
+  if (row.size == 0 || rows_.size() == most_rows_in_frame || end > most_words_in_frame ||
+      age >= frame || ((is_of_stream || is_offered) && !references.table().has(row.stream))) {
+    return Result::malformed;
+  }
+  const std::optional<Words> reference =
+      age != 0 ? references.find(row.stream, row.reference) : Words{};
+  if (!reference) return Result::unreadable;
+
+  if (words_.size() < end) words_.resize(end);
+  std::uint64_t* const image = &words_[start];
+  if (context.source == itself) {
+    combine_with_itself<changed_by>(image, context.distance, context.change.data(), row.size,
+                                    image);
+  } else {
+    combine_all<changed_by>(*reference, context.change.data(), row.size, image);
+  }
+  rows_.push_back(row);
+  return Result::rebuilt;
 }
 
 bool RowReader::has_offers() const { return std::ranges::any_of(rows_, &RebuiltRow::is_offered); }

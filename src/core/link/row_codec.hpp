@@ -2,7 +2,8 @@
 // ago, and most of what has changed, such as the cycle, has changed alike for the unit before it.
 // So a row's *change* is its image (whole_rows.hpp) minus its reference (references.hpp), and the
 // row sends only the bytes of its change that differ from those of the last row of its kind in the
-// same frame. A row without a reference is thus written against its neighbour.
+// same frame. A row without a reference is thus written against its neighbour. A row that is a
+// list, such as a backlog, has for its reference its own bytes from one item earlier.
 //
 // The codec knows no field, so a new field cannot be forgotten. It subtracts eight bytes at a time,
 // and writes the result in digits from -128 to 127. A small step of a number, up or down, then
@@ -14,7 +15,7 @@
 //   then, for each row, up to the tag:
 //     lead     1 byte    a RowLead (row_codec.cpp), which says which of the next four follow
 //     unit     1 byte    its place in the group
-//     shape              its stream, its size, and how many frames ago its reference was sent
+//     shape              its size, and where its reference is
 //     runs               the places of the bytes that follow, or those that are new among them
 //     bytes              of the change, at those places
 //
@@ -42,8 +43,9 @@ struct RowContext {
   void clear_places();
   void add_place(std::size_t place);
 
-  std::uint8_t stream = 0;  // its index plus one, or zero for none
-  std::uint64_t age = 0;    // of the reference, or zero for none
+  std::uint8_t source = 0;  // of the reference: zero for none, a stream's index plus one, or itself
+  std::uint64_t distance =
+      0;  // to the reference, in frames or else in bytes. Zero if there is none
   std::size_t size = 0;
   std::size_t place_count = 0;
   ImageWords change;    // these two are valid up to `size`
@@ -62,7 +64,8 @@ class RowWriter {
             SentReferences* references);
 
   // Returns false if the row does not fit, and no other may then be added.
-  bool add(const RowImage& row);
+  // A row that is a list of similar items, each of `period_bytes`, is its own reference.
+  bool add(const RowImage& row, std::size_t period_bytes = 0);
   Bytes finish();
 
  private:
@@ -115,6 +118,8 @@ class RowReader {
   };
 
   Result rebuild(Bytes payload, std::uint64_t frame, KeptReferences& references);
+  Result add_row(const RowContext& context, std::uint8_t unit, bool is_offered, std::uint64_t frame,
+                 KeptReferences& references);
   [[nodiscard]] Words words_of(const RebuiltRow& row) const;
 
   TurbineId first_unit_ = 0;

@@ -1,5 +1,7 @@
 #include "core/link/row_traits.hpp"
 
+#include <utility>
+
 namespace tidal {
 namespace {
 
@@ -28,6 +30,19 @@ bool is_routine(const Message& message) {
       message);
 }
 
+// The first entries may be from before the trouble that the replica has missed, so the last is the
+// most like the others.
+std::uint16_t period_of(const Message& message) {
+  const auto* backlog = std::get_if<Backlog>(&message);
+  if (backlog == nullptr) return 0;
+  Decoder decoder{backlog->extract.entries.bytes(), first_format};
+  LogEntry entry;
+  std::size_t entry_bytes = 0;
+  for (std::size_t left = decoder.rest().size(); left > 0 && decoder.get(entry);)
+    entry_bytes = std::exchange(left, decoder.rest().size()) - decoder.rest().size();
+  return static_cast<std::uint16_t>(entry_bytes);
+}
+
 }  // namespace
 
 RowTraits traits_of(const Message& message) {
@@ -35,7 +50,8 @@ RowTraits traits_of(const Message& message) {
   return {.row_class = class_of(message),
           .is_routine = is_routine(message),
           .is_command = vote != nullptr && vote->ballot,
-          .is_for_time = is_any_of<TimeOnly>(message)};
+          .is_for_time = is_any_of<TimeOnly>(message),
+          .period_bytes = period_of(message)};
 }
 
 }  // namespace tidal
