@@ -116,6 +116,9 @@ class Rig {
     return controllers_.at(index)->branches()[static_cast<std::size_t>(branch)];
   }
   Controller& controller(ReplicaIndex index) { return controllers_.at(index).value(); }
+  [[nodiscard]] Stamp stamp_of(ReplicaIndex index, TurbineId of) const {
+    return controllers_.at(index)->stamp_of(of, clock_of(index));
+  }
   [[nodiscard]] const Station& station() const { return station_.node.value(); }
   [[nodiscard]] bool is_saving(ReplicaIndex index) const {
     return shells_.at(index).save.has_value();

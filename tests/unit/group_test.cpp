@@ -29,7 +29,8 @@ const Schedule& one_group() {
   return planned;
 }
 
-// A group, a gateway's links to it, and the last that each unit has sent. No unit's cycles may go back.
+// A group, a gateway's links to it, and the last that each unit has sent. No unit's cycles may go
+// back.
 struct WatchedGroup {
   void run(Duration span, const Rig::Network& network = Rig::delivers) {
     for (; span > 0ms; span -= 1ms) {
@@ -149,8 +150,11 @@ TEST_F(AGroup, GivesEachUnitItsOwnOrdersAndSavesThemWithOneSync) {
 TEST_F(AGroup, AnswersForNoUnitOfASaveThatIsStillUnderWayOrHasFailed) {
   rig.slow_disk(0, 50ms);
   rig.break_disk(0);
-  for (TurbineId unit = 0; unit < units; ++unit) order(unit, 100'000);
-  run(400ms);
+  const Request request{RequestId{1}, cycle(0) + 50, {.power_limit_w = 100'000}};
+  for (int repeat = 0; repeat < 8; ++repeat) {
+    for (TurbineId unit = 0; unit < units; ++unit) tell(unit, request);
+    run(50ms);
+  }
   std::set<NodeId> answered;
   for (const auto& [from, answer] : answers) {
     if (answer.outcome == Outcome::on_disk) answered.insert(from);
@@ -317,6 +321,17 @@ TEST_F(AGroupAfterALeap, TellsARestartedReplicaOfTheLead) {
   for (const TurbineId unit : others) expect_undisturbed(unit);
 }
 
+TEST_F(AGroupAfterALeap, CountsNoReplicaAsSynchronizedThatHasYetToHearOfTheLead) {
+  const auto state_of = [&](TurbineId unit) { return rig.stamp_of(0, unit).state; };
+  rig.restart(0, true);
+  run(1s, [](const Rig::Frame& frame) { return frame.to.index != 0 || !frame.is_of(victim); });
+  EXPECT_EQ(state_of(victim), ClockState::unsynchronized);
+  for (const TurbineId unit : others) EXPECT_EQ(state_of(unit), ClockState::synchronized);
+  run(50ms);
+  EXPECT_EQ(state_of(victim), ClockState::synchronized);
+  EXPECT_LT(abs(rig.stamp_of(0, victim).time - rig.stamp_of(1, victim).time), 1ms);
+}
+
 TEST_F(AGroupAfterALeap, UsesNoCycleTwiceAfterAPowerCut) {
   for (const bool keeps_disk : {true, false}) {
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) rig.restart(index, true);
@@ -389,6 +404,7 @@ TEST_F(AGroupAfterAMove, SavesEachOrderOnTheHostThatHasItsUnitsSeat) {
   run(200ms);
   EXPECT_EQ(limit_on_disk(Rig::candidate, victim), 100'000);
   EXPECT_NE(limit_on_disk(1, victim), 100'000);
+  EXPECT_THAT(answers, testing::Contains(testing::Key(NodeId{victim, 1})));
   for (const TurbineId unit : others) EXPECT_EQ(limit_on_disk(1, unit), 100'000);
 }
 
@@ -402,6 +418,24 @@ TEST_F(AGroupAfterAMove, MissesNoCycleWhenAnyOneHostDies) {
       EXPECT_EQ(sampled.sample.feedback.missed_cycles, 0) << dead;
     }
   }
+}
+
+TEST(TwoHostsInOneSeat, CountAsOneClockUntilTheOneThatIsReadFallsSilentOrLosesTheSeat) {
+  SeatClocks clocks;
+  std::set<HostId> holders{1, spare};
+  const auto counts = [&](HostId host, Duration at) {
+    return clocks.counts({.from = {0, 1}, .host = host}, LocalTime{at}, 10ms,
+                         [&](HostId each) { return holders.contains(each); });
+  };
+  EXPECT_FALSE(counts(2, 0ms));
+  for (Duration at{}; at <= 100ms; at += 10ms) {
+    EXPECT_TRUE(counts(1, at));
+    EXPECT_FALSE(counts(spare, at + 1ms));
+  }
+  EXPECT_TRUE(counts(spare, 140ms));
+  EXPECT_FALSE(counts(1, 141ms));
+  holders.erase(spare);
+  EXPECT_TRUE(counts(1, 142ms));
 }
 
 }  // namespace
