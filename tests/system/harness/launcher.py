@@ -99,6 +99,8 @@ def node_of(pid):
         match Path(f"/proc/{pid}/cmdline").read_text(errors="replace").replace("\0", " ").split():
             case [*_, "turbine", unit, _, replica, "host", _] if (unit + replica).isdigit():
                 return "turbine", int(unit), int(replica)
+            case [*_, "turbines", units, _, replica, "host", _] if replica.isdigit():
+                return "turbine", int(units.partition("-")[0]), int(replica)
             case [*_, "gateway" | "plant" as kind, index] if index.isdigit():
                 return kind, int(index)
     return None
