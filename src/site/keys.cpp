@@ -248,6 +248,12 @@ std::string turbine_config_json(TurbineId turbine, const Schedule& schedule, con
   if (!schedule.config.in_service(turbine)) {
     throw InputError(fmt::format("turbine {} has been retired", turbine));
   }
+  if (schedule.units[turbine].group.size > 1) {
+    throw InputError(fmt::format(
+        "turbine {} shares its controllers with others, and a device that speaks the wire itself "
+        "needs a site with turbines_per_controller = 1",
+        turbine));
+  }
   const Instance self{NodeId::turbine(turbine)};
   const NodeConfig node_config =
       node_config_of(self, schedule, keys.keyring_for({&self, 1}, schedule));

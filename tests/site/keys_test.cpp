@@ -113,6 +113,18 @@ TEST_F(Keyrings, ANodeThatSleptThroughTwoChangesIsGivenTheLastOnce) {
   }
 }
 
+// It would hold the keys of the whole group, and could speak for none of it.
+TEST(ADevicesConfig, IsRefusedForATurbineThatSharesItsControllers) {
+  ArrayConfig config = loopback_config(3, 3);
+  config.turbines_per_station = 3;
+  config.turbines_per_controller = 2;
+  const Schedule schedule = plan(config);
+  const SiteKeys keys = SiteKeys::generate();
+  EXPECT_THROW(turbine_config_json(0, schedule, keys), InputError);
+  EXPECT_THROW(turbine_config_json(1, schedule, keys), InputError);
+  EXPECT_NO_THROW(turbine_config_json(2, schedule, keys));
+}
+
 TEST(APrivateFile, ThatCannotBePutInPlaceLeavesNoCopyOfItsSecretBehind) {
   const ScratchFolder folder;
   fs::create_directory(folder / "token");
