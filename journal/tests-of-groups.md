@@ -45,11 +45,12 @@ No planted bug was dropped. Those that quoted moved code now quote its new place
 
 `tests/unit/group_test.cpp` runs three units in one group, and `tests/link/unit_links_test.cpp` has the rules of lives and
 candidates. The code came before them, so they were seen to fail by taking each rule out: [groups.toml](../tests/mutants/groups.toml).
-Two planted bugs survived at first.
+Three planted bugs survived at first.
 
 | Planted bug | Why the test could not fail |
 |---|---|
 | A failed sync counts for the later units | The order was sent once, and its only answer waited for the sync. A replica that wrongly trusts its disk shows that when the order is repeated. |
+| One unit to a sync | The test waited until the disk was idle, and each sync followed the last at once. It now allows the time of one. |
 | The gateway goes by the first unit's hosts | Peers forward an order, so the new host saved it all the same. The test now demands that host's answer. |
 
 ## The model, and a device's side

@@ -93,9 +93,9 @@ class AGroup : public testing::Test, protected WatchedGroup {
 
   void start_again() { static_cast<WatchedGroup&>(*this) = running_group(); }
 
-  void run_until_saving(ReplicaIndex index, bool wanted) {
-    for (int ms = 0; ms < 200 && rig.is_saving(index) != wanted; ++ms) run(1ms);
-    ASSERT_EQ(rig.is_saving(index), wanted);
+  void run_until_saving(ReplicaIndex index) {
+    for (int ms = 0; ms < 200 && !rig.is_saving(index); ++ms) run(1ms);
+    ASSERT_TRUE(rig.is_saving(index));
   }
 
   Incarnation incarnation(ReplicaIndex index, TurbineId unit) {
@@ -139,8 +139,8 @@ class AGroup : public testing::Test, protected WatchedGroup {
 TEST_F(AGroup, GivesEachUnitItsOwnOrdersAndSavesThemWithOneSync) {
   rig.slow_disk(0, 30ms);
   for (TurbineId unit = 0; unit < units; ++unit) order(unit, 100'000 + unit);
-  run_until_saving(0, true);
-  run_until_saving(0, false);
+  run_until_saving(0);
+  run(45ms);
   for (TurbineId unit = 0; unit < units; ++unit) {
     EXPECT_EQ(limit_on_disk(0, unit), 100'000 + unit);
     expect_undisturbed(unit);
@@ -166,7 +166,7 @@ TEST_F(AGroup, AnswersForNoUnitOfASaveThatIsStillUnderWayOrHasFailed) {
 TEST_F(AGroup, SavesAnOrderThatComesDuringAnotherUnitsSaveOnlyAfterThat) {
   rig.slow_disk(0, 100ms);
   order(0, 100'000);
-  run_until_saving(0, true);
+  run_until_saving(0);
   order(victim, 200'000);
   for (int ms = 0; ms < 400; ++ms) {
     run(1ms);
@@ -209,7 +209,7 @@ TEST_F(AGroup, BuildsAReplicaAnewWithAllThatItsDiskHasOrIsAboutToHave) {
     start_again();
     rig.slow_disk(1, 50ms);
     order(victim, 123'000);
-    run_until_saving(1, true);
+    run_until_saving(1);
     if (!is_during_save) run(200ms);
     ASSERT_EQ(limit_on_disk(1, victim) != 123'000, is_during_save);
     flip_a_bit_of_the_victim(1);
