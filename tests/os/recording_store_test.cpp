@@ -14,8 +14,6 @@ class RecordingTurbine final : public HostedTurbine {
   RecordingTurbine(std::optional<Recording> next, Recording& resumed)
       : HostedTurbine(7), next_(std::move(next)), resumed_(resumed) {}
 
-  void prepare() override {}
-  void deliver(const UnpackedFrame& /*frame*/, TrueTime /*at*/) override {}
   [[nodiscard]] SavedTurbine to_save() const override { return {}; }
   void confirm_saved(const TurbineDiskState& /*state*/) override {}
   [[nodiscard]] std::uint64_t energy_j() const override { return 0; }
@@ -27,8 +25,6 @@ class RecordingTurbine final : public HostedTurbine {
   }
 
  private:
-  TrueTime advance(Semaphore& /*saver*/) override { return {}; }
-
   std::optional<Recording> next_;
   Recording& resumed_;
 };

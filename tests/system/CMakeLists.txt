@@ -137,6 +137,8 @@ script_test(system.ALoadedSiteOfTheLastReleaseIsStoppedMigratedAndRestarted SIDE
 
 script_test(system.RealTurbinesAreDrivenThroughTheirPlcs SIDE_BY_SIDE
             python3 real_turbine_test.py ${tidal})
+script_test(system.NoRealTurbineHoldsUpItsGroup SIDE_BY_SIDE
+            python3 real_group_test.py --one-group ${tidal})
 
 if(TARGET tidal-law-host)
   tidal_programs_with_law(signal_laws service/signal_laws/echo.cpp)

@@ -81,10 +81,12 @@ def pass_proof_tests(site: Site, devices: Sequence[Device]) -> None:
 
 
 class RealSite(Site):
-    def __init__(self, tidal: Path, folder: Path, turbines: int, cycle_us: int) -> None:
+    def __init__(
+        self, tidal: Path, folder: Path, turbines: int, cycle_us: int, one_group: bool = False
+    ) -> None:
         super().__init__(
             tidal, folder, turbines, hosts=3, gateways=1, turbines_per_station=turbines,
-            subnets=("127.198", "127.199"),
+            subnets=("127.198", "127.199"), turbines_per_controller=turbines if one_group else 1,
         )
         self.devices = [Device() for _ in range(turbines)]
         self.stall_stops: list[tuple[int, dict[str, Any]]] = []
@@ -379,10 +381,11 @@ def run_steps(
 ) -> None:
     parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--tidal", type=Path, default=ROOT / "build/tidal")
-    tidal = parser.parse_args().tidal.resolve()
+    parser.add_argument("--one-group", action="store_true", help="the turbines share controllers")
+    flags = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the site is always stopped
     with tempfile.TemporaryDirectory() as folder:
-        site = RealSite(tidal, Path(folder), turbines, cycle_us)
+        site = RealSite(flags.tidal.resolve(), Path(folder), turbines, cycle_us, flags.one_group)
         try:
             for step in steps:
                 print(step.__name__.replace("_", " "), flush=True)

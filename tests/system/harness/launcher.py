@@ -322,6 +322,9 @@ class Site(Array):
             words += [self.give_address((role, number)) + zone]
         subprocess.run([tidal, *words], check=True, capture_output=True)
         self.edit_config()
+        if turbines_per_controller > 1:
+            words = ["plan", "--config", self.site / "array.toml", "--json"]
+            self.plan = json.loads(subprocess.check_output([tidal, *words]))
         os.environ["SSL_CERT_FILE"] = str(self.site / "authority.crt")
 
     def allow_modbus_writes(self):
