@@ -158,7 +158,7 @@ Controller::Controller(const Controller& other)
     member.origin = std::make_shared<Origin>(*theirs.origin);
     if (member.is_saving) saves_.push_back({member.id.unit, &member.origin->saving});
     if (!theirs.replica) continue;
-    if (!theirs.is_awake && checksum_of(theirs.sealed) != theirs.checksum) {
+    if (!theirs.is_awake && memory_checksum(theirs.sealed) != theirs.checksum) {
       found_corrupt_.push_back(member.id);
       continue;
     }
@@ -206,7 +206,7 @@ Controller::Member* Controller::member_of(TurbineId unit) {
 Replica* Controller::awaken(Member& member) {
   if (!member.replica || std::exchange(member.is_awake, true)) return member.replica.get();
   for (const Region region : member.sealed) prefetch_lines(region);
-  if (checksum_of(member.sealed) != member.checksum) drop(member);
+  if (memory_checksum(member.sealed) != member.checksum) drop(member);
   return member.replica.get();
 }
 
@@ -221,7 +221,7 @@ void Controller::take_note_of(Member& member) {
 void Controller::seal(Member& member) {
   take_note_of(member);
   member.sealed = member.replica->regions();
-  member.checksum = checksum_of(member.sealed);
+  member.checksum = memory_checksum(member.sealed);
   member.is_awake = false;
 }
 

@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "core/group/lead_proof.hpp"
+#include "core/group/memory_checksum.hpp"
 #include "core/group/seat_clocks.hpp"
 #include "core/group/unit_watch.hpp"
 #include "core/link/node_links.hpp"
@@ -87,7 +88,7 @@ class Controller {
   // What the node remembers between wakes, apart from its replicas. If it has changed while the
   // node slept, memory is corrupt, and the shell must start a new controller from the disk.
   [[nodiscard]] Regions regions();
-  [[nodiscard]] Hash checksum() { return checksum_of(regions()); }
+  [[nodiscard]] Hash checksum() { return memory_checksum(regions()); }
   // For fault injection between wakes. The bit is in the unit's law's memory, as if it had flipped
   // during a wake. With `anywhere`, it is in anything that the replica's checksum covers or the
   // node's does.

@@ -88,8 +88,7 @@ class HostedController {
  public:
   HostedController(const ControllerArgs& args, RecordRing records, const ChildContext& context,
                    Libraries& libraries, const std::vector<Core>& cores)
-      : libraries_(libraries),
-        group_(args.node.units.front().group),
+      : group_(args.node.units.front().group),
         cycle_(args.node.timing().cycle),
         lateness_(args.node.timing().slot),
         memory_(Mailbox::in(context.lane_memory(args.mailbox))),
@@ -109,7 +108,9 @@ class HostedController {
                      .watch = &watch_},
                     unit_starts(args, store_, libraries, memory_.units_left_out)),
         save_thread_(store_, mailbox_, cores),
-        flips_seen_(shell_.controls() != nullptr ? shell_.controls()->flips.load() : 0) {}
+        flips_seen_(shell_.controls() != nullptr ? shell_.controls()->flips.load() : 0) {
+    for (auto& [unit, keeper] : libraries) keepers_.emplace_back(unit, &keeper);
+  }
 
   // Returns when asked to end, or when the node's own memory was corrupted while it slept. Until a
   // replica has caught up, the controller runs at a lower priority: its first wakes take page
@@ -125,14 +126,14 @@ class HostedController {
       if (!call) continue;
       for (const Region region : sealed_) prefetch_lines(region);
       const Duration queued = call->age(true_now());
-      if (checksum_of(sealed_) != checksum_at_sleep_) {
+      if (memory_checksum(sealed_) != checksum_at_sleep_) {
         controller_.for_each_unit([this](NodeId id) {
           shell_.record_of(id, true_now(), Event{{}, EventKind::corrupt, id.index});
         });
         break;
       }
-      for (auto& [unit, keeper] : libraries_) {
-        if (keeper.update()) controller_.on_laws_changed(unit);
+      for (const auto& [unit, keeper] : keepers_) {
+        if (keeper->update()) controller_.on_laws_changed(unit);
       }
       const NextWake next = wake(*call);
       seal();
@@ -152,7 +153,7 @@ class HostedController {
  private:
   void seal() {
     sealed_ = controller_.regions();
-    checksum_at_sleep_ = checksum_of(sealed_);
+    checksum_at_sleep_ = memory_checksum(sealed_);
   }
 
   // In about the order in which a wake needs them.
@@ -162,7 +163,8 @@ class HostedController {
     mailbox_.add_to(pages);
     pages.add_range(::getauxval(AT_SYSINFO_EHDR), 1);  // the kernel's code that reads its clocks
     pages.add(&shell_);
-    pages.add(&libraries_.begin()->second);
+    pages.add(keepers_.data());
+    pages.add(keepers_.front().second);
     controller_.add_to(pages);
     shell_.add_to(pages);
     pages.add_range(reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0)) - 3 * page,
@@ -233,7 +235,8 @@ class HostedController {
 
   Regions sealed_;
   Hash checksum_at_sleep_{};  // of those
-  Libraries& libraries_;
+  // Listed, so that a wake can read them all at once and need not follow a tree.
+  std::vector<std::pair<TurbineId, law::LibraryKeeper*>> keepers_;
   Group group_;
   Duration cycle_;
   LatenessMeter lateness_;
