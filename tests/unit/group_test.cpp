@@ -91,7 +91,8 @@ class AGroup : public testing::Test, protected WatchedGroup {
  protected:
   AGroup() : WatchedGroup(running_group()) {}
 
-  void start_again() { static_cast<WatchedGroup&>(*this) = running_group(); }
+  WatchedGroup& group() { return *this; }
+  void start_again() { group() = running_group(); }
 
   void run_until_saving(ReplicaIndex index) {
     for (int ms = 0; ms < 200 && !rig.is_saving(index); ++ms) run(1ms);
@@ -286,9 +287,9 @@ TEST_F(AGroupAfterALeap, HasMovedNoOtherUnit) {
 }
 
 TEST_F(AGroupAfterALeap, KeepsEachUnitsTimeThroughARestartOfTheStation) {
-  const WatchedGroup leapt = *this;
+  const WatchedGroup leapt = group();
   for (const bool keeps_disk : {true, false}) {
-    static_cast<WatchedGroup&>(*this) = leapt;
+    group() = leapt;
     rig.restart(turbine_node_index, keeps_disk);
     run(4s);
     for (TurbineId unit = 0; unit < units; ++unit) {
@@ -299,7 +300,7 @@ TEST_F(AGroupAfterALeap, KeepsEachUnitsTimeThroughARestartOfTheStation) {
 }
 
 TEST_F(AGroupAfterALeap, GoesByTheTurbinesDiskIfEveryReplicaHasLostTheLead) {
-  const WatchedGroup leapt = *this;
+  const WatchedGroup leapt = group();
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     rig.disk(index, victim).reset();
     rig.restart(index, true);
@@ -409,9 +410,9 @@ TEST_F(AGroupAfterAMove, SavesEachOrderOnTheHostThatHasItsUnitsSeat) {
 }
 
 TEST_F(AGroupAfterAMove, MissesNoCycleWhenAnyOneHostDies) {
-  const WatchedGroup moved = *this;
+  const WatchedGroup moved = group();
   for (const int dead : {0, 1, 2, int{Rig::candidate}}) {
-    static_cast<WatchedGroup&>(*this) = moved;
+    group() = moved;
     rig.stall(static_cast<ReplicaIndex>(dead), 1h);
     run(1s);
     for (const SampleFrame& sampled : samples) {
