@@ -280,9 +280,9 @@ void RowContext::resize(std::size_t bytes) {
   std::fill(bytes_of(change) + kept, bytes_of(change) + 8 * words_in(bytes), std::byte{});
   std::fill(bytes_of(is_place) + kept, bytes_of(is_place) + 8 * words_in(bytes), std::byte{});
   if (bytes < size) {
-    const auto beyond = std::ranges::remove_if(std::span{places}.first(place_count),
-                                               [&](std::size_t place) { return place >= bytes; });
-    place_count -= beyond.size();
+    const auto* end = std::remove_if(places.data(), places.data() + place_count,
+                                     [&](std::size_t place) { return place >= bytes; });
+    place_count = static_cast<std::size_t>(end - places.data());
   }
   size = bytes;
 }
