@@ -37,6 +37,7 @@ hashes of the step did not change; those of the header and of the turbine's stor
 | `AReport.ThatIsTooLongForAFrame…`, `ASampleLog.FitsEverySampleInAFrame…` | the message must fit a row, where it had to fit a frame |
 | all on the rig | a replica now also answers with its save, as in the real shell, and the rig holds those frames until the sync |
 | the example's `test_the_old_instance_is_ignored_and_told_of_the_move` | the news goes in a row, where it went in a challenge |
+| `Regression.OnlyTheWorstOfChainedKillsActsOnThePlantsDisk` | plays 48 seeds, where it played the first 12. Its planted bug shows in 18 of the first 60, but since the draws moved, in none of the first 15 |
 | the fuzzer `insider` | also forges a row's life, lead and assignment |
 
 No planted bug was dropped. Those that quoted moved code now quote its new place.

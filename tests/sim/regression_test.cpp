@@ -316,7 +316,8 @@ TEST(Regression, ALatePlantStopsItsTurbinesWhenNoControllerIsAlive) {
 TEST(Regression, OnlyTheWorstOfChainedKillsActsOnThePlantsDisk) {
   Scenario scenario =
       load_scenario(TIDAL_SOURCE_DIR "/tests/sim/scenarios/three-chained-kills-of-the-plant.toml");
-  for (scenario.seed = 1; scenario.seed <= 12; ++scenario.seed) play(scenario);
+  // Only about one seed in three shows the difference, since the corruption is drawn at random.
+  for (scenario.seed = 1; scenario.seed <= 48; ++scenario.seed) play(scenario);
 }
 
 TEST(Regression, AFormerHostsOldDecisionsDoNotReintegrateASpareThatCannotSave) {
