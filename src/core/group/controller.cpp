@@ -470,10 +470,11 @@ const Replica* Controller::replica(TurbineId unit) const {
 }
 
 bool Controller::is_catching_up() const {
-  const auto is_serving = [](const Member& member) {
-    return member.replica && member.replica->is_assigned() && !member.replica->is_catching_up();
-  };
-  return is_assigned() && std::ranges::none_of(members_, is_serving);
+  int lead_of_joiners = 0;
+  for_each_replica([&](TurbineId, const Replica& replica) {
+    if (replica.is_assigned()) lead_of_joiners += replica.is_catching_up() ? 1 : -1;
+  });
+  return lead_of_joiners > 0;
 }
 
 bool Controller::is_assigned() const {

@@ -106,7 +106,7 @@ class Controller {
       if (member.replica) visit(member.id.unit, std::as_const(*member.replica));
     }
   }
-  [[nodiscard]] bool is_catching_up() const;  // every replica that is assigned here
+  [[nodiscard]] bool is_catching_up() const;  // most of the replicas that are assigned here
   [[nodiscard]] bool is_assigned() const;     // any replica
   [[nodiscard]] BranchCounts branches() const;
 

@@ -112,9 +112,9 @@ class HostedController {
     for (auto& [unit, keeper] : libraries) keepers_.emplace_back(unit, &keeper);
   }
 
-  // Returns when asked to end, or when the node's own memory was corrupted while it slept. Until a
-  // replica has caught up, the controller runs at a lower priority: its first wakes take page
-  // faults and step many entries, and must not delay the controllers that are serving.
+  // Returns when asked to end, or when the node's own memory was corrupted while it slept. Until
+  // most replicas have caught up, the controller runs at a lower priority: its first wakes take
+  // page faults and step many entries, and must not delay the controllers that are serving.
   void run(Core core) {
     become_cycle_thread(core, joiner_priority);
     seal();

@@ -11,6 +11,7 @@
 
 #include "os/clocks.hpp"
 #include "os/system.hpp"
+#include "site/supervisor/hang_watch.hpp"
 
 namespace tidal {
 namespace {
@@ -84,7 +85,7 @@ void ChildMonitor::kill_as_hung() {
   {
     const std::scoped_lock lock{mutex_};
     if (!rules_.restart_dead || is_paused_ || !pid_) return;
-    has_hung_ = true;
+    is_spinning_ = activity_of(*pid_).needs_cpu;
     send(*pid_, SIGKILL);
   }
   os::warn(fmt::format("{} has hung", options_.title));
@@ -199,7 +200,7 @@ std::string ChildMonitor::run_once(std::unique_lock<std::mutex>& lock) {
   has_failed_ = end != "exited with status 0" && end != fmt::format("died of signal {}", SIGTERM);
   pid_.reset();
   if (rules_.shared_pid != nullptr) *rules_.shared_pid = 0;
-  const bool is_own_fault = std::exchange(has_hung_, false) || is_crash(end);
+  const bool is_own_fault = std::exchange(is_spinning_, false) || is_crash(end);
   changed_.notify_all();
   lock.unlock();
   ::waitpid(*pid, nullptr, 0);

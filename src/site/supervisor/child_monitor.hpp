@@ -48,7 +48,7 @@ class ChildMonitor {
     bool joins_running_array = false;
     std::function<void()> before_each_start;
     std::atomic<pid_t>* shared_pid = nullptr;  // gets each pid, for threads that may not wait
-    // Is told whether the process failed by itself: it crashed, or was killed because it hung.
+    // Is told whether the process failed by itself: it crashed, or was killed because it spun.
     std::function<void(bool is_own_fault)> after_each_end{};
   };
 
@@ -90,7 +90,7 @@ class ChildMonitor {
   bool starting_ = true;      // from when a start is requested until there is a pid
   bool killed_ = false;
   bool is_paused_ = false;
-  bool has_hung_ = false;
+  bool is_spinning_ = false;  // as it was killed for a hang. A process that was paused is not
   bool retired_ = false;
   bool refused_to_start_ = false;
   bool has_failed_ = false;

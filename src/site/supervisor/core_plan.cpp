@@ -24,11 +24,16 @@ constexpr std::size_t replicas_worth_a_core = 24;
 constexpr Duration replica_work = 45us;
 constexpr Duration turbine_work = 20us;
 constexpr Duration station_work = 35us;
+constexpr Duration grouped_turbine_work = 11us;
+// For each replica or turbine whose records are written, and each turbine that a gateway watches.
+constexpr Duration recording_work = 1us;
+constexpr Duration watching_work = 4us;
 
-// How many cores a machine's turbines and its replicas would keep busy.
+// How many cores a machine's turbines, its replicas and its housekeeping would keep busy.
 struct CoreDemand {
   double turbines = 0;
   double replicas = 0;
+  double housekeeping = 0;
 };
 
 struct CoreDivision {
@@ -41,7 +46,13 @@ CoreDivision divide(std::span<const os::Core> cores, CoreDemand demand, std::siz
                     std::size_t lanes) {
   if (cores.size() < fewest_cores_to_divide) return {cores, cores, cores};
   // The first cores do the housekeeping, because they tend to take the machine's interrupts.
-  const std::size_t housekeeping = cores.size() / cores_per_housekeeping_core;
+  // Large groups make the rest so cheap that it can need more than its usual share.
+  const double all = demand.turbines + demand.replicas + demand.housekeeping;
+  const double fair_share =
+      all > 0 ? static_cast<double>(cores.size()) * demand.housekeeping / all : 0;
+  const std::size_t housekeeping = std::clamp(
+      static_cast<std::size_t>(std::ceil(std::min(fair_share, 1.5 * demand.housekeeping))),
+      cores.size() / cores_per_housekeeping_core, cores.size() / 3);
   const auto rest = cores.subspan(housekeeping);
   // A supervisor that runs part of an array may share its machine with others. If each packed its
   // threads tightly, all would choose the same cores.
@@ -187,21 +198,27 @@ CorePlan plan_cores(const Schedule& schedule, const std::vector<Instance>& nodes
                     const std::vector<os::Core>& cores) {
   if (is_only_for_gateways(schedule, nodes)) return {.housekeeping = cores};
   std::set<NodeId> controllers;
-  std::int64_t turbines = 0;
+  Duration of_turbines{};
+  Duration of_housekeeping{};
   std::set<std::pair<Duration, Address>> stations;
   for (const Instance each : nodes) {
     if (each.node.is_replica()) controllers.insert(each.node);
+    if (each.node.is_gateway()) of_housekeeping += std::ssize(schedule.units) * watching_work;
+    if (!each.node.is_in_unit() || schedule.is_spare(each.host)) continue;
+    const auto units = std::ssize(schedule.units[each.node.unit].group.units());
+    of_housekeeping += units * recording_work;
     if (!each.node.is_turbine()) continue;
-    turbines += std::ssize(schedule.units[each.node.unit].group.units());
+    of_turbines += turbine_work + (units - 1) * grouped_turbine_work;
     stations.emplace(schedule.units[each.node.unit].phase, schedule.address_of(each));
   }
   const std::vector<PlannedLane> lanes = lanes_of(schedule, nodes);
   std::size_t replicas = 0;  // or as many single ones as would take the same time
-  for (const NodeId each : controllers) replicas += wake_weight(schedule.units[each.unit].group.size);
+  for (const NodeId each : controllers)
+    replicas += wake_weight(schedule.units[each.unit].group.size);
   const double cycle_s = in_s(schedule.config.timing.cycle);
-  const CoreDemand demand{
-      in_s(turbines * turbine_work + std::ssize(stations) * station_work) / cycle_s,
-      in_s(static_cast<std::int64_t>(replicas) * replica_work) / cycle_s};
+  const CoreDemand demand{in_s(of_turbines + std::ssize(stations) * station_work) / cycle_s,
+                          in_s(static_cast<std::int64_t>(replicas) * replica_work) / cycle_s,
+                          in_s(of_housekeeping) / cycle_s};
   const CoreDivision division = divide(cores, demand, replicas, lanes.size());
 
   CorePlan plan{.housekeeping = {division.housekeeping.begin(), division.housekeeping.end()}};

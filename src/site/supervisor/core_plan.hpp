@@ -2,7 +2,7 @@
 //
 // A stalled core should look to a unit like one failed replica. So lanes that share a core have as
 // few units in common as possible, and stations get cores of their own, over which those of one
-// phase are spread. A fifth of the cores, and any that a small array does not need, are
+// phase are spread. A fifth of the cores or more, and any that a small array does not need, are
 // housekeeping cores, for disks, gateways and records. On a machine too small for all this, every
 // core is shared.
 #pragma once

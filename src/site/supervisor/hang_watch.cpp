@@ -22,7 +22,8 @@ ProcessActivity activity_of(pid_t process) {
   std::string line;
   std::getline(std::ifstream{fmt::format("/proc/{}/stat", process)}, line);
   line.erase(0, line.rfind(')'));
-  return {line.starts_with(") R") || line.starts_with(") D"), os::cpu_time_of(process)};
+  const bool needs_cpu = line.starts_with(") R");
+  return {needs_cpu || line.starts_with(") D"), os::cpu_time_of(process), needs_cpu};
 }
 
 bool StartTimer::is_starting(pid_t process, std::uint64_t progress) {

@@ -38,6 +38,7 @@ class HangTimer {
 struct ProcessActivity {
   bool needs_cpu_or_disk = false;  // its first thread is using one, or waits for it
   Duration cpu_time{};
+  bool needs_cpu = false;
 };
 
 ProcessActivity activity_of(pid_t process);

@@ -29,7 +29,8 @@ class AGroupWithABug : public testing::Test {
   void SetUp() override {
     ASSERT_TRUE(eventually([&] { return supervisor_.all_commanded_at().has_value(); }));
     for (ReplicaIndex seat = 0; seat < replicas_per_unit; ++seat) {
-      ASSERT_TRUE(eventually([&] { return units_with(EventKind::reintegrated, seat).size() == 8; }));
+      ASSERT_TRUE(
+          eventually([&] { return units_with(EventKind::reintegrated, seat).size() == 8; }));
     }
     since_ = true_now();
   }
@@ -111,6 +112,16 @@ TEST_F(AGroupWithABug, ComesBackWithoutTheUnitThatCrashedIt) {
 TEST_F(AGroupWithABug, ComesBackWithoutTheUnitThatHungIt) {
   plant(UnitBug::hangs, 1);
   expect_return_without_the_faulty_unit();
+}
+
+// The supervisor takes a long pause for a hang, and kills the process.
+TEST_F(AGroupWithABug, BlamesNoUnitIfItIsPausedInTheMiddleOfOne) {
+  plant(UnitBug::hangs, 1);
+  std::this_thread::sleep_for(200ms);
+  ::kill(supervisor_.pid_of(controller(1)).value(), SIGSTOP);
+  std::this_thread::sleep_for(50ms);
+  plant(UnitBug::none, 1);
+  EXPECT_TRUE(eventually([&] { return units_with(EventKind::reintegrated, 1).size() == 4; }));
 }
 
 TEST_F(AGroupWithABug, BlamesNoUnitIfItIsKilledInTheMiddleOfOne) {
