@@ -7,6 +7,7 @@
 #include <memory>
 #include <mutex>
 
+#include "core/base/working_set.hpp"
 #include "os/shell/programs.hpp"
 
 namespace tidal::os {
@@ -86,6 +87,8 @@ class HostedTurbineOf final : public HostedTurbine {
   StationUnit* unit() override { return &turbine_; }
 
   bool prepare() override {
+    // A turbine has left the cache since its last wake; see journal/placing-groups.md.
+    prefetch_lines(std::as_bytes(std::span{this, 1}));
     if constexpr (requires { &Object::set_sensor_fault; }) {
       if (sensor_fault_ != nullptr) turbine_.object().set_sensor_fault(*sensor_fault_);
     }
