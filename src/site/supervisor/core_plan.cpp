@@ -24,7 +24,7 @@ constexpr std::size_t replicas_worth_a_core = 24;
 constexpr Duration replica_work = 45us;
 constexpr Duration turbine_work = 20us;
 constexpr Duration station_work = 35us;
-constexpr Duration grouped_turbine_work = 11us;
+constexpr Duration grouped_turbine_work = 14us;
 // For each replica or turbine whose records are written, and each turbine that a gateway watches.
 constexpr Duration recording_work = 1us;
 constexpr Duration watching_work = 4us;
