@@ -157,18 +157,20 @@ Place SampleLog::fill(auto& extract, Place end) const {
   return next;
 }
 
-std::optional<Backlog> SampleLog::next_backlog(Seat seat) {
+std::optional<Backlog> SampleLog::next_backlog(Seat seat, bool has_budget) {
   LogReader& reader = readers_[seat];
   const Place end = backlog_end(reader);
   frame_.earlier.reset();
   if (reader.unsent >= end) return std::nullopt;
 
-  auto& with_sample = frame_.earlier.emplace();
-  with_sample.first = reader.unsent;
-  const bool has_all = fill(with_sample, end) == end;
-  if (!fits(frame_)) frame_.earlier.reset();
-  if ((has_all && frame_.earlier) || reader.backlog_frames == limits::backlog_frames)
-    return std::nullopt;
+  if (!has_budget) {
+    auto& with_sample = frame_.earlier.emplace();
+    with_sample.first = reader.unsent;
+    const bool has_all = fill(with_sample, end) == end;
+    if (!fits(frame_)) frame_.earlier.reset();
+    if (has_all && frame_.earlier) return std::nullopt;
+  }
+  if (reader.backlog_frames == limits::backlog_frames) return std::nullopt;
 
   ++reader.backlog_frames;
   Backlog backlog{frame_.run, {reader.unsent}};

@@ -30,8 +30,9 @@ class SampleLog {
   void append(const Sample& sample, const std::optional<BlackBoxEntry>& recorded,
               const PackedMeasurements& measurements = {});
 
-  // For each seat: its backlog until there is no more, and then its sample.
-  std::optional<Backlog> next_backlog(Seat seat);
+  // For each seat: its backlog until there is no more, and then its sample. A link with a budget
+  // sends every sample, so there a sample carries no earlier entries.
+  std::optional<Backlog> next_backlog(Seat seat, bool has_budget = false);
   void leave_out_earlier() { frame_.earlier.reset(); }  // which was for the last seat
   [[nodiscard]] const SampleFrame& frame() const { return frame_; }
   [[nodiscard]] bool sends_twice_to(Seat seat) const;

@@ -9,8 +9,8 @@ namespace {
 
 // Within a group, enough credit is saved to repair a lost frame in the next cycle. All the units
 // of a group may report in the same cycle, so a link to a gateway saves for a whole period.
-constexpr std::uint8_t saved_cycles_in_group = 3;
-constexpr std::uint8_t saved_cycles_elsewhere = limits::report_period_cycles;
+constexpr int saved_cycles_in_group = 2;
+constexpr int saved_cycles_elsewhere = limits::report_period_cycles;
 
 // A transfer is of use only once it is complete, so a unit keeps its turn until then. This is long
 // enough for the largest checkpoint, and ends the turn of a transfer that can never succeed.
@@ -81,19 +81,22 @@ class Channel::Packing {
 Channel::Channel(NodeId self, const Peer& peer, Duration cycle)
     : peer_(peer.instance()),
       reads_differences_(!peer.id.is_turbine()),
-      saved_cycles_(self.is_in_unit() && peer.id.is_in_unit() ? saved_cycles_in_group
-                                                              : saved_cycles_elsewhere),
-      cycle_(std::max(cycle, 1ns)) {
+      is_in_group_(self.is_in_unit() && peer.id.is_in_unit()),
+      cycle_(std::max(cycle, 1ns)),
+      congestion_(cycle_) {
   relink(peer);
 }
 
 void Channel::relink(const Peer& peer) {
   is_shared_ = is_shared(peer);
   const LinkBudget budget = is_shared_ ? peer.budget : LinkBudget{};
-  if (budget != credit_.budget()) credit_ = {budget, cycle_, saved_cycles_};
+  const int saved_cycles = is_in_group_ ? saved_cycles_in_group : saved_cycles_elsewhere;
+  if (budget != credit_.budget()) credit_ = {budget, cycle_, saved_cycles};
 }
 
-bool Channel::on_frame(const Delivery& frame) {
+// A gateway that is merely busy would look like a queue.
+bool Channel::on_frame(const Delivery& frame, LocalTime arrived) {
+  if (is_in_group_ && frame.round_trip) congestion_.on_round_trip(*frame.round_trip, arrived);
   if (std::exchange(incarnation_, frame.incarnation) == frame.incarnation) return false;
   reads_differences_ = !peer_.node.is_turbine();
   return true;
@@ -117,7 +120,7 @@ bool Channel::has_rows() const { return !std::ranges::all_of(rows_, &RowList::em
 // Rows that await a save have frames of their own, which the shell holds back.
 std::optional<FilledFrame> Channel::next_frame(Round round, const Sending& sending,
                                                PayloadRoom& room) {
-  if (is_shared_) credit_.refill(sending.now);
+  if (is_shared_) credit_.refill(sending.now, congestion_.share(sending.now));
   if (round == Round::bulk) return next_bulk(sending, room);
   if (auto frame = fill(RowClass::cyclic, RowClass::order, sending, room)) return frame;
   return fill(RowClass::answer_after_save, RowClass::answer_after_save, sending, room);
@@ -129,7 +132,7 @@ std::optional<FilledFrame> Channel::fill(RowClass first, RowClass last, const Se
   const bool is_held = first == RowClass::answer_after_save;
   bool has_rows = false;
   for (RowClass each = first; each <= last; each = after(each)) {
-    if (each != RowClass::cyclic && !credit_.allows_frame()) drop(each, sending);
+    if (!credit_.allows(each)) drop(each, sending);
     has_rows |= !rows(each).empty();
   }
   const bool is_for_time = first == RowClass::cyclic && owes_time_;
@@ -178,13 +181,18 @@ void Channel::drop(RowClass row_class, const Sending& sending) {
 void Channel::charge(FilledFrame& frame, const Sending& sending) {
   const std::size_t bytes =
       sizeof envelope_mark + packing_bytes + header_and_tag_bytes + frame.payload.size();
-  const bool is_cyclic = frame.traits.row_class == RowClass::cyclic;
-  credit_.spend(bytes, !is_cyclic);
-  if (sending.references->sent.take_loss()) lost_at_ = sending.now;
+  RowTraits& traits = frame.traits;
+  credit_.spend(bytes, traits.row_class);
+  if (sending.references->sent.take_loss()) {
+    lost_at_ = sending.now;
+    if (is_copying_) congestion_.on_loss_despite_copies(sending.now);
+  }
+  const bool is_cyclic = traits.row_class == RowClass::cyclic;
   const bool is_lossy = abs(sending.now - lost_at_) < cycles_to_remember_loss * cycle_;
-  frame.traits.twice = frame.traits.twice && is_cyclic && is_lossy && sending.peer.second_ip == 0 &&
-                       credit_.allows_copy(bytes);
-  if (frame.traits.twice) credit_.spend(bytes, false);
+  traits.twice = traits.twice && is_cyclic && is_lossy && sending.peer.second_ip == 0 &&
+                 congestion_.allows_copies(sending.now) && credit_.allows_copy(bytes);
+  if (traits.twice) credit_.spend(bytes, RowClass::cyclic);
+  if (is_cyclic) is_copying_ = traits.twice;
 }
 
 // ---- Taking turns ----
@@ -193,9 +201,9 @@ void Channel::charge(FilledFrame& frame, const Sending& sending) {
 std::optional<FilledFrame> Channel::next_bulk(const Sending& sending, PayloadRoom& room) {
   if (!std::exchange(has_begun_turns_, true)) begin_turns(sending);
   std::optional<FilledFrame> frame;
-  if (credit_.allows_frame() && !std::exchange(has_sent_search_, true))
+  if (credit_.allows(RowClass::search) && !std::exchange(has_sent_search_, true))
     frame = fill(RowClass::search, RowClass::search, sending, room);
-  if (credit_.allows_frame() && !frame)
+  if (credit_.allows(RowClass::transfer) && !frame)
     frame = fill(RowClass::transfer, RowClass::report, sending, room);
   if (!frame) end_turns(sending);
   return frame;

@@ -8,6 +8,7 @@
 
 #include <array>
 
+#include "core/link/congestion.hpp"
 #include "core/link/link_credit.hpp"
 #include "core/link/node_links.hpp"
 #include "core/link/row_codec.hpp"
@@ -61,7 +62,7 @@ class Channel {
   // ---- What the peer's frames tell ----
 
   // Returns whether the peer has a new incarnation.
-  bool on_frame(const Delivery& frame);
+  bool on_frame(const Delivery& frame, LocalTime arrived);
   void on_layout(Layout layout) { reads_differences_ = layout != Layout::whole_only; }
 
   // ---- Sending ----
@@ -95,15 +96,17 @@ class Channel {
   bool is_shared_ = false;
   bool reads_differences_;
   bool owes_time_ = false;
+  bool is_in_group_;
+  bool is_copying_ = false;  // its last cyclic frame was sent twice
   bool has_begun_turns_ = false;
   bool has_sent_search_ = false;  // since then
-  std::uint8_t saved_cycles_;
   std::uint8_t turn_rounds_ = 0;  // for which that unit has been first
   TurbineId turn_ = 0;            // the unit whose transfer or report goes first
   Incarnation incarnation_{};
   Duration cycle_;
   LocalTime lost_at_{-max_duration};  // when the link was last found to lose frames
   LinkCredit credit_;
+  Congestion congestion_;
   std::array<RowList, row_classes> rows_{};
 };
 

@@ -16,16 +16,20 @@ LinkCredit::LinkCredit(LinkBudget budget, Duration cycle, int saved_cycles)
     : budget_(budget), cycle_(std::max(cycle, 1ns)), saved_cycles_(saved_cycles) {}
 
 // An oscillator may jump either way.
-void LinkCredit::refill(LocalTime now) {
+void LinkCredit::refill(LocalTime now, double bulk_share) {
   const Duration passed = std::max(now - std::exchange(refilled_at_, now), 0ns);
   const double cycles = in_s(passed) / in_s(cycle_);
   bytes_ = std::min(bytes_ + cycles * budget_.bytes, saved_cycles_ * budget_.bytes);
   datagrams_ = std::min(datagrams_ + cycles * budget_.datagrams, saved_cycles_ * budget_.datagrams);
+  const double for_bulk = bulk_share * budget_.bytes;
+  bulk_bytes_ = std::min(bulk_bytes_ + cycles * for_bulk, saved_cycles_ * for_bulk);
   starved_cycles_ += cycles;
 }
 
-bool LinkCredit::allows_frame() const {
-  if (budget_ == LinkBudget{} || (bytes_ > 0 && datagrams_ > 0)) return true;
+bool LinkCredit::allows(RowClass row_class) const {
+  if (budget_ == LinkBudget{} || row_class == RowClass::cyclic) return true;
+  if (is_bulk(row_class) && bulk_bytes_ <= 0) return false;
+  if (bytes_ > 0 && datagrams_ > 0) return true;
   const double cycles_for_a_frame = double{limits::datagram_bytes} / budget_.bytes;
   return starved_cycles_ >= longest_starvation_cycles * std::max(cycles_for_a_frame, 1.0);
 }
@@ -35,10 +39,11 @@ bool LinkCredit::allows_copy(std::size_t bytes) const {
 }
 
 // The debt is at most one frame, so a cycle of long samples holds nothing up beyond the next.
-void LinkCredit::spend(std::size_t bytes, bool was_allowed) {
+void LinkCredit::spend(std::size_t bytes, RowClass row_class) {
   bytes_ = std::max(bytes_ - static_cast<double>(bytes), -double{limits::datagram_bytes});
   datagrams_ = std::max(datagrams_ - 1, -1.0);
-  if (was_allowed) starved_cycles_ = 0;
+  if (is_bulk(row_class)) bulk_bytes_ -= static_cast<double>(bytes);
+  if (row_class != RowClass::cyclic) starved_cycles_ = 0;
 }
 
 }  // namespace tidal

@@ -2,11 +2,13 @@
 // does. Trouble must not make traffic, because on a real network that traffic is the next trouble.
 //
 // Credit grows by the budget in each cycle, and a few cycles' worth can be saved. Samples and votes
-// always leave, and use it first. Any other frame may begin only while some is left.
+// always leave, and use it first. Any other frame may begin only while some is left. On a congested
+// network, bulk is also held to a share of the budget.
 #pragma once
 
 #include "core/base/group.hpp"
 #include "core/base/time.hpp"
+#include "core/link/row_traits.hpp"
 
 namespace tidal {
 
@@ -16,12 +18,12 @@ class LinkCredit {
   LinkCredit(LinkBudget budget, Duration cycle, int saved_cycles);
 
   // Call before the others, whenever time has passed.
-  void refill(LocalTime now);
+  void refill(LocalTime now, double bulk_share);
 
-  [[nodiscard]] bool allows_frame() const;
+  [[nodiscard]] bool allows(RowClass row_class) const;
   [[nodiscard]] bool allows_copy(std::size_t bytes) const;
-  // `was_allowed` is false for a frame that leaves whatever the credit.
-  void spend(std::size_t bytes, bool was_allowed);
+  // A frame has the class of its most urgent row, and a copy is `cyclic`.
+  void spend(std::size_t bytes, RowClass row_class);
 
   [[nodiscard]] LinkBudget budget() const { return budget_; }
 
@@ -31,7 +33,8 @@ class LinkCredit {
   double saved_cycles_ = 0;
   double bytes_ = 0;
   double datagrams_ = 0;
-  double starved_cycles_ = 0;  // since a frame was last allowed
+  double bulk_bytes_ = 0;
+  double starved_cycles_ = 0;  // since the last frame that was not cyclic
   LocalTime refilled_at_{-max_duration};
 };
 

@@ -179,7 +179,7 @@ const Delivery* NodeLinks::Parts::open(Bytes bytes, LocalTime arrived) {
   const Endpoint::Opened* frame = endpoint_.open(bytes, arrived);
   if (frame == nullptr) return nullptr;
   if (LinkReferences* references = references_of(frame->link)) {
-    if (channels_[frame->link].on_frame(frame->delivery)) references->restart();
+    if (channels_[frame->link].on_frame(frame->delivery, arrived)) references->restart();
   }
   if (std::holds_alternative<Challenge>(frame->delivery.message) || read_payload(*frame))
     return &frame->delivery;
@@ -372,6 +372,11 @@ void NodeLinks::post(std::span<const Instance> to, TurbineId unit, const RowHead
 
 void NodeLinks::touch(Instance peer) {
   if (const std::optional<LinkIndex> link = endpoint().link_to(peer)) parts_->touch(*link);
+}
+
+bool NodeLinks::has_budget(Instance peer) const {
+  const std::optional<LinkIndex> link = endpoint().link_to(peer);
+  return link && Channel::is_shared(endpoint().peer(*link));
 }
 
 std::optional<Datagram> NodeLinks::transmit(LocalTime now, Stamp stamp) {

@@ -108,8 +108,11 @@ Reference SentReferences::reference_for(StreamId id, std::uint64_t frame) {
   if (const std::uint64_t offered = stream.frames[stream.reference ^ 1U];
       offered != 0 && offered <= newest_) {
     const std::uint64_t behind = newest_ - offered;
-    const bool is_kept = behind < window_frames && (rebuilt_ >> behind & 1U) != 0;
-    has_lost_ |= !is_kept;
+    const auto was_rebuilt = [&](std::uint64_t back) {
+      return back < window_frames && (rebuilt_ >> back & 1U) != 0;
+    };
+    const bool is_kept = was_rebuilt(behind);
+    has_lost_ |= !is_kept && was_rebuilt(behind - 1);
     if (is_kept) stream.reference ^= 1U;
     stream.frames[stream.reference ^ 1U] = 0;
   }

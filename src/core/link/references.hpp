@@ -97,7 +97,8 @@ class SentReferences {
   // Returns false if an earlier offer is still open.
   bool offer(StreamId id, std::uint64_t frame, Words row);
 
-  // Whether an offer has turned out to be lost since the last call.
+  // Whether, since the last call, an offer has turned out to be lost although the next frame
+  // arrived. A copy helps against such a loss, but not against an outage.
   bool take_loss() { return std::exchange(has_lost_, false); }
 
  private:

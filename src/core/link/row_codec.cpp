@@ -41,8 +41,11 @@ constexpr unsigned source_bits = 2;
 constexpr std::uint8_t itself = 3;
 constexpr std::size_t shortest_period_bytes = 8;
 
-// Runs are their count, and for each the bytes that it skips and the bytes that it covers. A count
-// of zero stands for the entire row.
+// Runs begin with their count, and a count of zero stands for the entire row. Each is a number: the
+// bytes that it skips times four, plus its length if that is short. Otherwise its length follows.
+constexpr unsigned length_bits = 2;
+constexpr std::size_t long_run_bytes = 1U << length_bits;
+
 struct Run {
   std::uint16_t begin;
   std::uint16_t end;
@@ -158,13 +161,15 @@ void find_runs(std::size_t words, const auto& word_at, Runs& runs) {
   }
 }
 
-// What the runs and their bytes take at most.
+// What the runs and their bytes take.
 std::size_t cost_of(const Runs& runs) {
-  std::size_t cost = runs.size() < 0x80 ? 1 : 2;
+  const auto bytes_for = [](std::size_t number) -> std::size_t { return number < 0x80 ? 1 : 2; };
+  std::size_t cost = bytes_for(runs.size());
   std::size_t end = 0;
   for (const Run& run : runs) {
     const std::size_t length = run.end - run.begin;
-    cost += (run.begin - end < 0x80 ? 1 : 2) + (length < 0x80 ? 1 : 2) + length;
+    cost += bytes_for((run.begin - end) << length_bits) + length;
+    if (length >= long_run_bytes) cost += bytes_for(length);
     end = run.end;
   }
   return cost;
@@ -210,8 +215,9 @@ void put_runs(std::byte*& at, const Runs& runs, RowContext& context) {
   put_number(at, runs.size());
   std::size_t end = 0;
   for (const Run& run : runs) {
-    put_number(at, run.begin - end);
-    put_number(at, run.end - run.begin);
+    const std::size_t length = run.end - run.begin;
+    put_number(at, (run.begin - end) << length_bits | (length < long_run_bytes ? length : 0));
+    if (length >= long_run_bytes) put_number(at, length);
     for (end = run.begin; end < run.end; ++end) context.add_place(end);
   }
   for (; runs.empty() && end < context.size; ++end) context.add_place(end);
@@ -221,8 +227,12 @@ bool take_runs(Cursor& cursor, RowContext& context) {
   const std::size_t count = cursor.number();
   std::size_t place = 0;
   for (std::size_t run = 0; run < std::max<std::size_t>(count, 1) && cursor.is_ok(); ++run) {
-    if (count != 0) place += cursor.number();
-    const std::size_t length = count != 0 ? cursor.number() : context.size;
+    std::size_t length = context.size;
+    if (count != 0) {
+      const std::size_t both = cursor.number();
+      place += both >> length_bits;
+      length = both % long_run_bytes != 0 ? both % long_run_bytes : cursor.number();
+    }
     if (std::max(place, context.place_count) + length > context.size) return false;
     for (const std::size_t end = place + length; place < end; ++place) context.add_place(place);
   }

@@ -17,6 +17,7 @@ enum class RowClass : std::uint8_t {
   report,
 };
 inline constexpr std::size_t row_classes = static_cast<std::size_t>(RowClass::report) + 1;
+constexpr bool is_bulk(RowClass row_class) { return row_class >= RowClass::search; }
 
 // Of a row, or of all the rows of a frame.
 struct RowTraits {

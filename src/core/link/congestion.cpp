@@ -1,0 +1,59 @@
+#include "core/link/congestion.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tidal {
+namespace {
+
+// A path may really have become longer, so the least round trip is forgotten by 1 ms a second.
+constexpr double forgetting_ppm = 1000;
+constexpr int cycle_parts_of_queue = 4;  // a queue counts once it holds a quarter of a cycle
+constexpr int slow_round_trips_to_back_off = 2;
+
+// A network that loses a fifth of its frames at random stays below this.
+constexpr double losses_to_back_off = 3;
+constexpr double cycles_for_a_loss_to_fade = 8;
+
+constexpr double least_share = 1.0 / 16;
+constexpr double cycles_to_regain_all = 128;
+constexpr double cycles_without_copies = 300;
+
+}  // namespace
+
+// An oscillator may jump either way.
+double Congestion::cycles_since(LocalTime then, LocalTime now) const {
+  return in_s(abs(now - then)) / in_s(cycle_);
+}
+
+void Congestion::on_round_trip(Duration round_trip, LocalTime now) {
+  if (round_trip < 0ns) return;
+  const Duration passed = abs(now - std::exchange(measured_at_, now));
+  least_round_trip_ = std::min(least_round_trip_ + gain_over(passed, forgetting_ppm), round_trip);
+  const bool is_slow = round_trip - least_round_trip_ > cycle_ / cycle_parts_of_queue;
+  slow_round_trips_ = is_slow ? slow_round_trips_ + 1 : 0;
+  if (slow_round_trips_ >= slow_round_trips_to_back_off) back_off(now);
+}
+
+void Congestion::on_loss_despite_copies(LocalTime now) {
+  const double faded = cycles_since(std::exchange(lost_at_, now), now) / cycles_for_a_loss_to_fade;
+  recent_losses_ = std::max(recent_losses_ - faded, 0.0) + 1;
+  if (recent_losses_ >= losses_to_back_off) back_off(now);
+}
+
+void Congestion::back_off(LocalTime now) {
+  share_ = std::max(share(now) / 2, least_share);
+  backed_off_at_ = now;
+  slow_round_trips_ = 0;
+  recent_losses_ = 0;
+}
+
+double Congestion::share(LocalTime now) const {
+  return std::min(share_ + cycles_since(backed_off_at_, now) / cycles_to_regain_all, 1.0);
+}
+
+bool Congestion::allows_copies(LocalTime now) const {
+  return cycles_since(backed_off_at_, now) >= cycles_without_copies;
+}
+
+}  // namespace tidal
