@@ -2,10 +2,10 @@
 // that budget copies and bulk may then use. Without this, a full network loses frames, the losses
 // call for copies and backlogs, and those keep it full for ever.
 //
-// There are two signs. A queue shows in round trips that stay well above the least one. And where
-// the queue is too short for that, frames keep getting lost although they are sent twice. As in
-// TCP, the share halves at each sign and otherwise grows slowly. Copies stop altogether for a
-// while.
+// There are two signs. A queue shows in round trips that stay above the least one by more than
+// their jitter. And where the queue is too short for that, frames keep getting lost although they
+// are sent twice. As in TCP, the share halves at each sign and otherwise grows slowly. Copies stop
+// altogether for a while.
 #pragma once
 
 #include "core/base/time.hpp"

@@ -21,8 +21,8 @@ void LinkCredit::refill(LocalTime now, double bulk_share) {
   const double cycles = in_s(passed) / in_s(cycle_);
   bytes_ = std::min(bytes_ + cycles * budget_.bytes, saved_cycles_ * budget_.bytes);
   datagrams_ = std::min(datagrams_ + cycles * budget_.datagrams, saved_cycles_ * budget_.datagrams);
-  const double for_bulk = bulk_share * budget_.bytes;
-  bulk_bytes_ = std::min(bulk_bytes_ + cycles * for_bulk, saved_cycles_ * for_bulk);
+  bulk_bytes_ =
+      std::min(bulk_bytes_ + cycles * bulk_share * budget_.bytes, saved_cycles_ * budget_.bytes);
   starved_cycles_ += cycles;
 }
 

@@ -20,7 +20,11 @@ void Replica::advance(const Moment& moment) {
     return;
   }
   const bool expects_sample = is_synchronized() && useless_frames_ < limits::watchdog_cycles;
-  const bool is_due = has_sample() || clock_state_ == ClockState::cold ||
+  // In a group, the entry of a sample that was lost follows the next samples, in another frame.
+  const bool awaits_entry = topology_.is_in_group && follower_.has_state() &&
+                            follower_.next_entry() == nullptr &&
+                            cycle_ - follower_.state().cycle <= limits::watchdog_cycles;
+  const bool is_due = (has_sample() && !awaits_entry) || clock_state_ == ClockState::cold ||
                       (has_heard_turbine_ && !expects_sample) ||
                       moment.time + lead() >= topology_.timetable.start_of(cycle_, Slot::close);
   if (is_due && !std::exchange(has_served_, true)) serve(moment);
