@@ -96,7 +96,8 @@ void Channel::relink(const Peer& peer) {
 
 // A gateway that is merely busy would look like a queue.
 bool Channel::on_frame(const Delivery& frame, LocalTime arrived) {
-  if (is_in_group_ && frame.round_trip) congestion_.on_round_trip(*frame.round_trip, arrived);
+  if (is_in_group_ && frame.round_trip)
+    congestion_.on_round_trip(*frame.round_trip, arrived, is_copying_);
   if (std::exchange(incarnation_, frame.incarnation) == frame.incarnation) return false;
   reads_differences_ = !peer_.node.is_turbine();
   return true;
