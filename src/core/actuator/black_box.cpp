@@ -20,6 +20,11 @@ std::int64_t coarse_cycles(const Timing& timing) {
   return std::max<std::int64_t>(BlackBox::coarse_period / timing.cycle, 1);
 }
 
+std::int64_t samples_per_entry(bool has_signals, bool is_in_group) {
+  if (has_signals) return limits::report_period_cycles / signals_per_report;
+  return is_in_group ? 3 : 1;
+}
+
 }  // namespace
 
 BlackBox::RecentCycles::RecentCycles(std::int64_t size, std::int64_t step_cycles, bool has_signals)
@@ -33,11 +38,11 @@ void BlackBox::RecentCycles::add(const BlackBoxEntry& entry, const SignalValues*
   if (values != nullptr) signals[slot_of(entry.cycle)] = *values;
 }
 
-BlackBox::BlackBox(const Timing& timing, bool has_signals)
+BlackBox::BlackBox(const Timing& timing, bool has_signals, bool is_in_group)
     : every_cycle_(recent_cycles(timing), 1, has_signals),
       every_second_(lead_in_entries + recent_cycles(timing) / coarse_cycles(timing) + 1,
                     coarse_cycles(timing), has_signals),
-      samples_per_entry_(has_signals ? limits::report_period_cycles / signals_per_report : 1) {
+      samples_per_entry_(samples_per_entry(has_signals, is_in_group)) {
   kept_.reserve(max_kept);
   if (has_signals) kept_signals_.reserve(max_kept);
 }

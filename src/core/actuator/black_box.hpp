@@ -21,7 +21,8 @@
 //
 // A turbine that sends measurements records those too. A replica forwards only two cycles of them
 // with a report, so that stops cannot flood the gateways, and such a recording goes that much
-// slower.
+// slower. The turbines of a group often stop together, and share their links. So only every third
+// of their samples carries an entry.
 //
 // The shell stores what is kept, a few entries at a time, and the turbine's next run sends it
 // again.
@@ -53,7 +54,7 @@ class BlackBox {
   static constexpr std::int64_t max_unheard = 8 * entries_per_stop;
   static constexpr std::int64_t max_kept = max_unheard + 3 * entries_per_stop;
 
-  explicit BlackBox(const Timing& timing, bool has_signals = false);
+  explicit BlackBox(const Timing& timing, bool has_signals = false, bool is_in_group = false);
 
   // Call this for each cycle that was opened, once it has closed. `signals` are given if, and only
   // if, it has any.

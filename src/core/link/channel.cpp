@@ -82,6 +82,7 @@ Channel::Channel(NodeId self, const Peer& peer, Duration cycle)
     : peer_(peer.instance()),
       reads_differences_(!peer.id.is_turbine()),
       is_in_group_(self.is_in_unit() && peer.id.is_in_unit()),
+      is_from_station_(self.is_turbine()),
       cycle_(std::max(cycle, 1ns)),
       congestion_(cycle_) {
   relink(peer);
@@ -206,6 +207,7 @@ std::optional<FilledFrame> Channel::next_bulk(const Sending& sending, PayloadRoo
     frame = fill(RowClass::search, RowClass::search, sending, room);
   if (credit_.allows(RowClass::transfer) && !frame)
     frame = fill(RowClass::transfer, RowClass::report, sending, room);
+  if (frame && congestion_.share(sending.now) < 1) awaited_ = sending.sequence;
   if (!frame) end_turns(sending);
   return frame;
 }
@@ -219,8 +221,14 @@ void Channel::begin_turns(const Sending& sending) {
                            rows(RowClass::search));
   sending.queue.begin_with(turn_, rows(RowClass::report));
   RowList& transfers = rows(RowClass::transfer);
+  // A turbine resends what the last vote lacked. If that vote is older than the last backlog, the
+  // entries are on their way. A lost backlog shows in the vote for the sample before it, so only a
+  // congested link waits for the backlog's own acknowledgement.
+  if (is_from_station_ && sending.references->sent.newest_acknowledged() < awaited_)
+    drop(RowClass::transfer, sending);
   sending.queue.begin_with(turn_, transfers);
   if (transfers.empty()) return;
+  awaited_ = sending.sequence - 1;
   const TurbineId first = sending.queue.front(transfers).unit;
   turn_rounds_ = std::exchange(turn_, first) == first ? turn_rounds_ + 1 : 0;
 }

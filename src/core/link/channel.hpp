@@ -97,12 +97,14 @@ class Channel {
   bool reads_differences_;
   bool owes_time_ = false;
   bool is_in_group_;
+  bool is_from_station_;
   bool is_copying_ = false;  // its last cyclic frame was sent twice
   bool has_begun_turns_ = false;
   bool has_sent_search_ = false;  // since then
   std::uint8_t turn_rounds_ = 0;  // for which that unit has been first
   TurbineId turn_ = 0;            // the unit whose transfer or report goes first
   Incarnation incarnation_{};
+  std::uint64_t awaited_ = 0;  // no backlog is sent until this frame or a later is acknowledged
   Duration cycle_;
   LocalTime lost_at_{-max_duration};  // when the link was last found to lose frames
   LinkCredit credit_;

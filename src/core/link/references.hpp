@@ -92,6 +92,8 @@ class SentReferences {
   // From the peer's newest frame. `sent` is the last sequence number that this end has used.
   void on_acknowledgement(const Acknowledgement& acknowledgement, std::uint64_t sent);
 
+  [[nodiscard]] std::uint64_t newest_acknowledged() const { return newest_; }
+
   // For a row of frame `frame`.
   Reference reference_for(StreamId id, std::uint64_t frame);
   // Returns false if an earlier offer is still open.

@@ -318,13 +318,12 @@ RowWriter::RowWriter(std::uint64_t frame, TurbineId first_unit,
   encoder.put(acknowledgement);
 }
 
-std::size_t RowWriter::context_for(std::uint8_t kind) {
-  const auto used = std::span{kinds_}.first(std::min(kinds_seen_, kinds_.size()));
-  if (const auto found = std::ranges::find(used, kind); found != used.end())
-    return static_cast<std::size_t>(found - used.begin());
-  const std::size_t context = kinds_seen_++ % kinds_.size();
-  kinds_[context] = kind;
-  return context;
+// Gives up the context that has been idle for longest.
+std::size_t RowWriter::context_for(std::size_t likeness) {
+  auto* use = std::ranges::find(uses_, likeness, &ContextUse::likeness);
+  if (use == uses_.end()) use = std::ranges::min_element(uses_, {}, &ContextUse::last_row);
+  *use = {likeness, rows_ + 1};
+  return static_cast<std::size_t>(use - uses_.begin());
 }
 
 bool RowWriter::add(const RowImage& row, std::size_t period_bytes) {
@@ -337,22 +336,24 @@ bool RowWriter::add(const RowImage& row, std::size_t period_bytes) {
 
   const auto unit = static_cast<std::uint8_t>(row.unit - first_unit_);
   const auto kind = std::to_integer<std::uint8_t>(row.bytes[kind_offset]);
-  RowLead lead{.context = context_for(kind)};
+  const std::optional<std::uint8_t> index =
+      references_ != nullptr ? references_->table().index_of(kind) : std::nullopt;
+  const StreamId stream{unit, index.value_or(0)};
+  Reference reference = index ? references_->reference_for(stream, frame_) : Reference{};
+  if (frame_ - reference.frame > oldest_age || reference.frame == frame_) reference = {};
+
+  // A row with a reference needs little from its neighbour, and must not spoil the context for the
+  // usual rows if it has another size.
+  RowLead lead{.context = context_for((reference.frame != 0 ? size << 8U : 0) | kind)};
   RowContext& context = contexts_[lead.context];
   std::byte* at = &payload_[used_ + 1];
   if (unit != last_unit_ + 1) lead.unit = unit == last_unit_ ? UnitIs::same : UnitIs::given;
   if (lead.unit == UnitIs::given) *at++ = std::byte{unit};
-
-  const std::optional<std::uint8_t> index =
-      references_ != nullptr ? references_->table().index_of(kind) : std::nullopt;
-  const StreamId stream{unit, index.value_or(0)};
   ImageWords change;
   if (!index && period_bytes >= shortest_period_bytes && 2 * period_bytes <= size) {
     lead.has_shape = put_shape(at, size, itself, period_bytes, context);
     combine_with_itself<change_from>(image.data(), period_bytes, image.data(), size, change.data());
   } else {
-    Reference reference = index ? references_->reference_for(stream, frame_) : Reference{};
-    if (frame_ - reference.frame > oldest_age || reference.frame == frame_) reference = {};
     lead.has_shape = put_shape(at, size, static_cast<std::uint8_t>(index ? *index + 1 : 0),
                                reference.frame != 0 ? frame_ - reference.frame : 0, context);
     combine_all<change_from>(reference.row, image.data(), size, change.data());

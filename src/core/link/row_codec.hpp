@@ -69,7 +69,12 @@ class RowWriter {
   Bytes finish();
 
  private:
-  std::size_t context_for(std::uint8_t kind);
+  struct ContextUse {
+    std::size_t likeness = SIZE_MAX;
+    std::size_t last_row = 0;
+  };
+
+  std::size_t context_for(std::size_t likeness);
 
   std::uint64_t frame_;
   TurbineId first_unit_;
@@ -79,8 +84,7 @@ class RowWriter {
   std::size_t words_ = 0;
   std::uint32_t check_ = 0;
   int last_unit_ = -1;
-  std::size_t kinds_seen_ = 0;
-  std::array<std::uint8_t, std::tuple_size_v<RowContexts>> kinds_{};     // of the contexts
+  std::array<ContextUse, std::tuple_size_v<RowContexts>> uses_{};
   std::array<std::byte, payload_bytes + 2 * most_image_bytes> payload_;  // a row may overshoot
   RowContexts contexts_;
 };
