@@ -80,8 +80,8 @@ def socket_address(address):
 
 def incarnation_of(process: int, unit: int, life: int) -> int:
     """Names one life of a replica, as the log does."""
-    derived = tag(struct.pack("<QHQ", process, unit, life), bytes(TAG_BYTES))
-    return int.from_bytes(derived[:8], "little") | 1
+    derived = tag(struct.pack("<QQ", process, life), bytes(TAG_BYTES))
+    return ((int.from_bytes(derived[:8], "little") | 1) + 2 * unit) % 2**64
 
 
 def pack_row(unit: int, row: Row) -> bytes:

@@ -137,12 +137,18 @@ bool SampleLog::sends_twice_to(Seat seat) const {
 }
 
 // A replica is sent no more than it can step in one wake, along with this cycle's entry.
-Place SampleLog::backlog_end(const LogReader& reader) const {
+Place SampleLog::backlog_end(const LogReader& reader, LinkRoom room) const {
   const bool can_follow = frame_.oldest <= reader.wanted && reader.wanted < frame_.place;
   if (!can_follow || reader.silent_cycles > patience_cycles) return reader.wanted;
   // What so old a vote lacks is probably on its way. To send that again would slow its link
   // further.
   if (frame_.sample.cycle - reader.sampled > patience_cycles + 1) return reader.wanted;
+  // If it lacks no entry before its last sample, the next sample may only be late, or its vote may.
+  // A group's links cannot afford that guess for all their units in every cycle.
+  const bool is_a_guess = frame_.place - reader.wanted < frame_.sample.cycle - reader.sampled;
+  const bool may_guess =
+      room == LinkRoom::unlimited || (room == LinkRoom::budgeted && reader.silent_cycles <= 1);
+  if (is_a_guess && !may_guess) return reader.wanted;
   return std::min(reader.wanted + limits::steps_per_wake, frame_.place);
 }
 
@@ -157,13 +163,13 @@ Place SampleLog::fill(auto& extract, Place end) const {
   return next;
 }
 
-std::optional<Backlog> SampleLog::next_backlog(Seat seat, bool has_budget) {
+std::optional<Backlog> SampleLog::next_backlog(Seat seat, LinkRoom room) {
   LogReader& reader = readers_[seat];
-  const Place end = backlog_end(reader);
+  const Place end = backlog_end(reader, room);
   frame_.earlier.reset();
   if (reader.unsent >= end) return std::nullopt;
 
-  if (!has_budget) {
+  if (room == LinkRoom::unlimited) {
     auto& with_sample = frame_.earlier.emplace();
     with_sample.first = reader.unsent;
     const bool has_all = fill(with_sample, end) == end;

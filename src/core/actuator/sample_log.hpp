@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "core/actuator/actuator.hpp"
+#include "core/link/link_room.hpp"
 #include "core/wire/row.hpp"
 
 namespace tidal {
@@ -32,7 +33,7 @@ class SampleLog {
 
   // For each seat: its backlog until there is no more, and then its sample. A link with a budget
   // sends every sample, so there a sample carries no earlier entries.
-  std::optional<Backlog> next_backlog(Seat seat, bool has_budget = false);
+  std::optional<Backlog> next_backlog(Seat seat, LinkRoom room = LinkRoom::unlimited);
   void leave_out_earlier() { frame_.earlier.reset(); }  // which was for the last seat
   [[nodiscard]] const SampleFrame& frame() const { return frame_; }
   [[nodiscard]] bool sends_twice_to(Seat seat) const;
@@ -70,7 +71,7 @@ class SampleLog {
   void choose_base();
   void keep_entry();
   void count_silences();
-  [[nodiscard]] Place backlog_end(const LogReader& reader) const;
+  [[nodiscard]] Place backlog_end(const LogReader& reader, LinkRoom room) const;
   // Returns the first place that did not fit.
   Place fill(auto& extract, Place end) const;
 

@@ -295,9 +295,9 @@ void TurbineNode<Object>::post(NodeLinks& node) {
   for (Seat seat = 0; seat < nodes.size(); ++seat) {
     const std::span<const Instance> to{&nodes[seat], 1};
     const Posting posting{.twice = samples_.sends_twice_to(seat)};
-    const bool has_budget = node.has_budget(nodes[seat]);
+    const LinkRoom room = node.room_to(nodes[seat], woke_at_);
     // The sample goes last, since a replica steps as soon as it has that. A budget puts it first.
-    while (const std::optional<Backlog> backlog = samples_.next_backlog(seat, has_budget)) {
+    while (const std::optional<Backlog> backlog = samples_.next_backlog(seat, room)) {
       node.post(to, unit, head, *backlog, posting);
     }
     if (samples_.frame().earlier) {

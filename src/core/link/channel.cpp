@@ -106,6 +106,11 @@ bool Channel::on_frame(const Delivery& frame, LocalTime arrived) {
 
 // ---- Filling frames ----
 
+LinkRoom Channel::room(LocalTime now) const {
+  if (!is_shared_) return LinkRoom::unlimited;
+  return congestion_.share(now) < 1 ? LinkRoom::congested : LinkRoom::budgeted;
+}
+
 void Channel::post(RowQueue& queue, const QueuedRow& row) {
   const RowClass row_class = row.traits.row_class;
   const bool is_ranked = is_shared_ || row_class == RowClass::answer_after_save;
@@ -207,7 +212,7 @@ std::optional<FilledFrame> Channel::next_bulk(const Sending& sending, PayloadRoo
     frame = fill(RowClass::search, RowClass::search, sending, room);
   if (credit_.allows(RowClass::transfer) && !frame)
     frame = fill(RowClass::transfer, RowClass::report, sending, room);
-  if (frame && congestion_.share(sending.now) < 1) awaited_ = sending.sequence;
+  if (frame && this->room(sending.now) == LinkRoom::congested) awaited_ = sending.sequence;
   if (!frame) end_turns(sending);
   return frame;
 }

@@ -374,9 +374,9 @@ void NodeLinks::touch(Instance peer) {
   if (const std::optional<LinkIndex> link = endpoint().link_to(peer)) parts_->touch(*link);
 }
 
-bool NodeLinks::has_budget(Instance peer) const {
+LinkRoom NodeLinks::room_to(Instance peer, LocalTime now) const {
   const std::optional<LinkIndex> link = endpoint().link_to(peer);
-  return link && Channel::is_shared(endpoint().peer(*link));
+  return link ? parts_->channels_[*link].room(now) : LinkRoom::unlimited;
 }
 
 std::optional<Datagram> NodeLinks::transmit(LocalTime now, Stamp stamp) {

@@ -9,6 +9,7 @@
 
 #include "core/base/hash.hpp"
 #include "core/base/working_set.hpp"
+#include "core/link/link_room.hpp"
 #include "core/wire/row.hpp"
 
 namespace tidal {
@@ -73,8 +74,7 @@ class NodeLinks {
   // Makes sure that the peer is sent a frame, and so this node's time, even if there is no row.
   void touch(Instance peer);
 
-  // If so, the link sends its rows by their urgency, and drops those for which it has no room.
-  [[nodiscard]] bool has_budget(Instance peer) const;
+  [[nodiscard]] LinkRoom room_to(Instance peer, LocalTime now) const;
 
   // The next frame. Send it at once, because any delay counts as time on the wire.
   std::optional<Datagram> transmit(LocalTime now, Stamp stamp = {});

@@ -11,16 +11,17 @@ namespace {
 
 struct LifeOrigin {
   Incarnation process{};
-  TurbineId unit = 0;
   std::uint64_t life = 0;
 };
 
 }  // namespace
 
 // A device that is built to spec/turbine-wire.md derives this too, and has no hash but the tag.
+// The unit is only added, so that the rows of neighbouring units differ in one byte of it.
 Incarnation incarnation_of(Incarnation process, TurbineId unit, std::uint64_t life) {
-  const Tag tag = authenticate(LinkKey{}, Encoded{LifeOrigin{process, unit, life}}.bytes());
-  return Incarnation{std::bit_cast<std::array<std::uint64_t, 2>>(tag)[0] | 1U};
+  const Tag tag = authenticate(LinkKey{}, Encoded{LifeOrigin{process, life}}.bytes());
+  const std::uint64_t of_life = std::bit_cast<std::array<std::uint64_t, 2>>(tag)[0] | 1U;
+  return Incarnation{of_life + 2 * std::uint64_t{unit}};
 }
 
 UnitLinks::UnitLinks(NodeId self, TurbineId unit, Incarnation process, std::span<const Peer> peers)
