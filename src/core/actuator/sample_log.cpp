@@ -144,11 +144,9 @@ Place SampleLog::backlog_end(const LogReader& reader, LinkRoom room) const {
   // further.
   if (frame_.sample.cycle - reader.sampled > patience_cycles + 1) return reader.wanted;
   // If it lacks no entry before its last sample, the next sample may only be late, or its vote may.
-  // A group's links cannot afford that guess for all their units in every cycle.
+  // On a congested link that is the likelier cause, and a guess would add to it.
   const bool is_a_guess = frame_.place - reader.wanted < frame_.sample.cycle - reader.sampled;
-  const bool may_guess =
-      room == LinkRoom::unlimited || (room == LinkRoom::budgeted && reader.silent_cycles <= 1);
-  if (is_a_guess && !may_guess) return reader.wanted;
+  if (is_a_guess && room == LinkRoom::congested) return reader.wanted;
   return std::min(reader.wanted + limits::steps_per_wake, frame_.place);
 }
 
