@@ -291,10 +291,12 @@ void TurbineNode<Object>::post(NodeLinks& node) {
 
   if (const SignalValues* signals = samples_.frame().recorded ? black_box_.signals() : nullptr)
     node.post(nodes, unit, head, *signals);
+  const ActuatorFeedback& feedback = sample_->feedback;
+  const bool is_unserved = feedback.empty_cycles > 0 || feedback.latch.recoverable;
   std::array<Bounded<Instance, seats>, 2> up_to_date;  // by whether they are sent it twice
   for (Seat seat = 0; seat < nodes.size(); ++seat) {
     const std::span<const Instance> to{&nodes[seat], 1};
-    const Posting posting{.twice = samples_.sends_twice_to(seat)};
+    const Posting posting{.twice = samples_.sends_twice_to(seat), .is_urgent = is_unserved};
     const LinkRoom room = node.room_to(nodes[seat], woke_at_);
     // The sample goes last, since a replica steps as soon as it has that. A budget puts it first.
     while (const std::optional<Backlog> backlog = samples_.next_backlog(seat, room)) {

@@ -15,7 +15,9 @@ constexpr int saved_cycles_elsewhere = limits::report_period_cycles;
 // A transfer is of use only once it is complete, so a unit keeps its turn until then. This is long
 // enough for the largest checkpoint, and ends the turn of a transfer that can never succeed.
 constexpr std::uint8_t longest_turn_rounds = 32;
-constexpr std::int64_t cycles_per_search_turn = 2;
+constexpr std::int64_t cycles_per_search_turn = 4;  // for reports, an offer and votes
+
+constexpr std::uint64_t most_rush_frames = 48;
 
 constexpr std::int64_t cycles_to_remember_loss = 3000;
 
@@ -113,6 +115,7 @@ LinkRoom Channel::room(LocalTime now) const {
 
 void Channel::post(RowQueue& queue, const QueuedRow& row) {
   const RowClass row_class = row.traits.row_class;
+  has_urgent_backlog_ |= row.traits.is_urgent;
   const bool is_ranked = is_shared_ || row_class == RowClass::answer_after_save;
   queue.append(rows(is_ranked ? row_class : RowClass::cyclic), row);
 }
@@ -139,7 +142,7 @@ std::optional<FilledFrame> Channel::fill(RowClass first, RowClass last, const Se
   const bool is_held = first == RowClass::answer_after_save;
   bool has_rows = false;
   for (RowClass each = first; each <= last; each = after(each)) {
-    if (!credit_.allows(each)) drop(each, sending);
+    if (!is_bulk(each) && !credit_.allows(each)) drop(each, sending);
     has_rows |= !rows(each).empty();
   }
   const bool is_for_time = first == RowClass::cyclic && owes_time_;
@@ -195,8 +198,9 @@ void Channel::charge(FilledFrame& frame, const Sending& sending) {
     if (is_copying_) congestion_.on_loss_despite_copies(sending.now);
   }
   const bool is_cyclic = traits.row_class == RowClass::cyclic;
-  const bool is_lossy = abs(sending.now - lost_at_) < cycles_to_remember_loss * cycle_;
-  traits.twice = traits.twice && is_cyclic && is_lossy && sending.peer.second_ip == 0 &&
+  const bool is_needed =
+      sending.lacks_a_seat || abs(sending.now - lost_at_) < cycles_to_remember_loss * cycle_;
+  traits.twice = traits.twice && is_cyclic && is_needed && sending.peer.second_ip == 0 &&
                  congestion_.allows_copies(sending.now) && credit_.allows_copy(bytes);
   if (traits.twice) credit_.spend(bytes, RowClass::cyclic);
   if (is_cyclic) is_copying_ = traits.twice;
@@ -204,17 +208,49 @@ void Channel::charge(FilledFrame& frame, const Sending& sending) {
 
 // ---- Taking turns ----
 
-// A search takes one frame in a wake, so the units that have no state start a few at a time.
 std::optional<FilledFrame> Channel::next_bulk(const Sending& sending, PayloadRoom& room) {
   if (!std::exchange(has_begun_turns_, true)) begin_turns(sending);
+  if (std::optional<FilledFrame> frame = next_search(sending, room)) return frame;
+  while (!rows(RowClass::transfer).empty() && !credit_.allows(RowClass::transfer) &&
+         rush_frames_ > 0 && credit_.draw_on_reserve()) {
+    --rush_frames_;
+  }
   std::optional<FilledFrame> frame;
-  if (credit_.allows(RowClass::search) && !std::exchange(has_sent_search_, true))
-    frame = fill(RowClass::search, RowClass::search, sending, room);
-  if (credit_.allows(RowClass::transfer) && !frame)
+  if (credit_.allows(RowClass::transfer))
     frame = fill(RowClass::transfer, RowClass::report, sending, room);
-  if (frame && this->room(sending.now) == LinkRoom::congested) awaited_ = sending.sequence;
+  if (frame) ++transfer_frames_;
   if (!frame) end_turns(sending);
   return frame;
+}
+
+// Searches take one frame in a round, so the units that have no state start a few at a time. But a
+// search needs all its rows, so the first unit takes as many frames as those need.
+std::optional<FilledFrame> Channel::next_search(const Sending& sending, PayloadRoom& room) {
+  const RowList& searches = rows(RowClass::search);
+  if (searches.empty()) return std::nullopt;
+  const TurbineId unit = sending.queue.front(searches).unit;
+  if (searcher_ ? unit != searcher_ : !credit_.allows(RowClass::search)) return std::nullopt;
+  searcher_ = unit;
+  return fill(RowClass::search, RowClass::search, sending, room);
+}
+
+// A turbine resends what the last vote lacked. If that vote is older than the last backlog, the
+// entries are on their way. A lost backlog shows in the vote for the sample before it, so only a
+// congested link waits for the backlog's own acknowledgement.
+//
+// A turbine that gets no commands latches its stop unless its replicas catch up in time. Such
+// backlogs draw on the reserve, for twice as many frames as have just been seen to arrive before
+// the controller's wake. So they speed up only as far as the network is faster than the budget.
+void Channel::pace_backlogs(const Sending& sending) {
+  const std::uint64_t acknowledged = sending.references->sent.newest_acknowledged();
+  const bool is_congested = room(sending.now) == LinkRoom::congested;
+  if (acknowledged < before_transfers_ + (is_congested ? transfer_frames_ : 0))
+    return drop(RowClass::transfer, sending);
+  const std::uint64_t arrived = acknowledged - before_transfers_;
+  if (has_urgent_backlog_ && !is_congested && arrived <= transfer_frames_)
+    rush_frames_ = static_cast<std::uint8_t>(std::min(2 * arrived, most_rush_frames));
+  before_transfers_ = sending.sequence - 1;
+  transfer_frames_ = 0;
 }
 
 // A search needs the unit's turn on several links at once, so the time says whose turn it is.
@@ -226,14 +262,9 @@ void Channel::begin_turns(const Sending& sending) {
                            rows(RowClass::search));
   sending.queue.begin_with(turn_, rows(RowClass::report));
   RowList& transfers = rows(RowClass::transfer);
-  // A turbine resends what the last vote lacked. If that vote is older than the last backlog, the
-  // entries are on their way. A lost backlog shows in the vote for the sample before it, so only a
-  // congested link waits for the backlog's own acknowledgement.
-  if (is_from_station_ && sending.references->sent.newest_acknowledged() < awaited_)
-    drop(RowClass::transfer, sending);
+  if (is_from_station_) pace_backlogs(sending);
   sending.queue.begin_with(turn_, transfers);
   if (transfers.empty()) return;
-  awaited_ = sending.sequence - 1;
   const TurbineId first = sending.queue.front(transfers).unit;
   turn_rounds_ = std::exchange(turn_, first) == first ? turn_rounds_ + 1 : 0;
 }
@@ -250,7 +281,9 @@ void Channel::end_turns(const Sending& sending) {
   }
   for (const RowClass each : {RowClass::search, RowClass::transfer, RowClass::report})
     drop(each, sending);
-  has_begun_turns_ = has_sent_search_ = false;
+  has_begun_turns_ = has_urgent_backlog_ = false;
+  rush_frames_ = 0;
+  searcher_.reset();
 }
 
 }  // namespace tidal

@@ -36,6 +36,7 @@ struct Sending {
   std::uint64_t sequence;  // of that frame
   LocalTime now;
   Stamp stamp;
+  bool lacks_a_seat;  // one of the group's controllers is silent, so the others need every frame
 };
 
 struct FilledFrame {
@@ -88,6 +89,8 @@ class Channel {
                                   PayloadRoom& room);
   bool pack(RowList& list, Packing& packing, const Sending& sending);
   std::optional<FilledFrame> next_bulk(const Sending& sending, PayloadRoom& room);
+  std::optional<FilledFrame> next_search(const Sending& sending, PayloadRoom& room);
+  void pace_backlogs(const Sending& sending);
   void begin_turns(const Sending& sending);
   void end_turns(const Sending& sending);
   void drop(RowClass row_class, const Sending& sending);
@@ -101,11 +104,14 @@ class Channel {
   bool is_from_station_;
   bool is_copying_ = false;  // its last cyclic frame was sent twice
   bool has_begun_turns_ = false;
-  bool has_sent_search_ = false;  // since then
-  std::uint8_t turn_rounds_ = 0;  // for which that unit has been first
-  TurbineId turn_ = 0;            // the unit whose transfer or report goes first
+  bool has_urgent_backlog_ = false;
+  std::uint8_t transfer_frames_ = 0;   // in the last round that had any
+  std::uint8_t rush_frames_ = 0;       // that this round may still draw on the reserve
+  std::optional<TurbineId> searcher_;  // whose turn it is, once its first row has left
+  std::uint8_t turn_rounds_ = 0;       // for which that unit has been first
+  TurbineId turn_ = 0;                 // the unit whose transfer or report goes first
   Incarnation incarnation_{};
-  std::uint64_t awaited_ = 0;  // no backlog is sent until this frame or a later is acknowledged
+  std::uint64_t before_transfers_ = 0;  // the last frame before those
   Duration cycle_;
   LocalTime lost_at_{-max_duration};  // when the link was last found to lose frames
   LinkCredit credit_;

@@ -10,6 +10,10 @@ namespace {
 // A replica must still be able to catch up, so one frame is allowed after this many cycles.
 constexpr double longest_starvation_cycles = 4;
 
+constexpr double reserved_cycles = 50;     // the usual ride-through
+constexpr double deepest_debt_frames = 3;  // one unit's search
+constexpr double frame_bytes = limits::datagram_bytes;
+
 }  // namespace
 
 LinkCredit::LinkCredit(LinkBudget budget, Duration cycle, int saved_cycles)
@@ -19,7 +23,9 @@ LinkCredit::LinkCredit(LinkBudget budget, Duration cycle, int saved_cycles)
 void LinkCredit::refill(LocalTime now, double bulk_share) {
   const Duration passed = std::max(now - std::exchange(refilled_at_, now), 0ns);
   const double cycles = in_s(passed) / in_s(cycle_);
-  bytes_ = std::min(bytes_ + cycles * budget_.bytes, saved_cycles_ * budget_.bytes);
+  const double earned = bytes_ + cycles * budget_.bytes;
+  bytes_ = std::min(earned, saved_cycles_ * budget_.bytes);
+  reserve_bytes_ = std::min(reserve_bytes_ + earned - bytes_, reserved_cycles * budget_.bytes);
   datagrams_ = std::min(datagrams_ + cycles * budget_.datagrams, saved_cycles_ * budget_.datagrams);
   bulk_bytes_ =
       std::min(bulk_bytes_ + cycles * bulk_share * budget_.bytes, saved_cycles_ * budget_.bytes);
@@ -30,7 +36,7 @@ bool LinkCredit::allows(RowClass row_class) const {
   if (budget_ == LinkBudget{} || row_class == RowClass::cyclic) return true;
   if (is_bulk(row_class) && bulk_bytes_ <= 0) return false;
   if (bytes_ > 0 && datagrams_ > 0) return true;
-  const double cycles_for_a_frame = double{limits::datagram_bytes} / budget_.bytes;
+  const double cycles_for_a_frame = frame_bytes / budget_.bytes;
   return starved_cycles_ >= longest_starvation_cycles * std::max(cycles_for_a_frame, 1.0);
 }
 
@@ -38,12 +44,28 @@ bool LinkCredit::allows_copy(std::size_t bytes) const {
   return budget_ == LinkBudget{} || (bytes_ >= static_cast<double>(bytes) && datagrams_ > 0);
 }
 
-// The debt is at most one frame, so a cycle of long samples holds nothing up beyond the next.
+bool LinkCredit::draw_on_reserve() {
+  if (reserve_bytes_ < frame_bytes) return false;
+  reserve_bytes_ -= frame_bytes;
+  bytes_ += frame_bytes;
+  bulk_bytes_ += frame_bytes;
+  datagrams_ += 1;
+  return true;
+}
+
+// Cyclic frames run up a debt of one frame at most, so long samples hold nothing up for long.
 void LinkCredit::spend(std::size_t bytes, RowClass row_class) {
-  bytes_ = std::max(bytes_ - static_cast<double>(bytes), -double{limits::datagram_bytes});
-  datagrams_ = std::max(datagrams_ - 1, -1.0);
+  const auto take = [&](double& credit, double cost, double of_a_frame) {
+    const double least = std::min(credit, -of_a_frame);
+    credit = row_class == RowClass::cyclic ? std::max(credit - cost, least) : credit - cost;
+  };
+  take(bytes_, static_cast<double>(bytes), frame_bytes);
+  take(datagrams_, 1, 1);
   if (is_bulk(row_class)) bulk_bytes_ -= static_cast<double>(bytes);
-  if (row_class != RowClass::cyclic) starved_cycles_ = 0;
+  if (row_class == RowClass::cyclic) return;
+  starved_cycles_ = 0;
+  bytes_ = std::max(bytes_, -deepest_debt_frames * frame_bytes);
+  datagrams_ = std::max(datagrams_, -deepest_debt_frames);
 }
 
 }  // namespace tidal

@@ -3,7 +3,8 @@
 //
 // Credit grows by the budget in each cycle, and a few cycles' worth can be saved. Samples and votes
 // always leave, and use it first. Any other frame may begin only while some is left. On a congested
-// network, bulk is also held to a share of the budget.
+// network, bulk is also held to a share of the budget. Credit that goes unused fills a *reserve*,
+// for the backlogs that end an outage.
 #pragma once
 
 #include "core/base/group.hpp"
@@ -22,6 +23,8 @@ class LinkCredit {
 
   [[nodiscard]] bool allows(RowClass row_class) const;
   [[nodiscard]] bool allows_copy(std::size_t bytes) const;
+  // Moves a frame's worth from the reserve to the credit, if it has that much.
+  bool draw_on_reserve();
   // A frame has the class of its most urgent row, and a copy is `cyclic`.
   void spend(std::size_t bytes, RowClass row_class);
 
@@ -34,6 +37,7 @@ class LinkCredit {
   double bytes_ = 0;
   double datagrams_ = 0;
   double bulk_bytes_ = 0;
+  double reserve_bytes_ = 0;
   double starved_cycles_ = 0;  // since the last frame that was not cyclic
   LocalTime refilled_at_{-max_duration};
 };

@@ -1,7 +1,7 @@
 #include "core/link/node_links.hpp"
 
 #include <algorithm>
-#include <bit>
+#include <bitset>
 #include <vector>
 
 #include "core/link/channel.hpp"
@@ -11,9 +11,12 @@ namespace tidal {
 namespace {
 
 using Round = Channel::Round;
+using Seats = std::bitset<replicas_per_unit>;
 
 // A controller that has been silent this long is dead, or has at least missed a ride-through.
 constexpr std::int64_t silent_after_cycles = 50;
+// The other two are alone long before that.
+constexpr std::int64_t alone_after_cycles = 10;
 
 // A station has a link to each instance of three controllers. A controller has one to its station,
 // to each instance of two others, and to each gateway and monitor.
@@ -69,6 +72,8 @@ class NodeLinks::Parts {
   std::optional<RowImage> next_image();
   void make_due(LinkIndex link, Round round);
   [[nodiscard]] bool is_worth_rows(LinkIndex link, LocalTime now) const;
+  [[nodiscard]] bool is_heard(Instance peer, LocalTime now, std::int64_t cycles) const;
+  [[nodiscard]] Seats seats_heard(LocalTime now, std::int64_t cycles) const;
   std::optional<Datagram> next_frame(LinkIndex link, Round round, LocalTime now, Stamp stamp);
   [[nodiscard]] Duration routine_wait_to(HostId host) const {
     return host != endpoint_.peer(0).own_host ? routine_wait_ : 0ns;
@@ -249,6 +254,7 @@ void NodeLinks::Parts::post(std::span<const Instance> to, TurbineId unit, const 
                             const Content& content, const Posting& posting) {
   QueuedRow row{.not_after = posting.not_after, .unit = unit, .traits = traits_of(content)};
   row.traits.twice = posting.twice;
+  row.traits.is_urgent = posting.is_urgent;
   row.traits.needs_synchronized_clock = posting.needs_synchronized_clock;
   if (posting.after_save) row.traits.row_class = RowClass::answer_after_save;
   std::optional<Format> encoded_in;
@@ -289,16 +295,25 @@ void NodeLinks::Parts::make_due(LinkIndex link, Round round) {
 bool NodeLinks::Parts::is_worth_rows(LinkIndex link, LocalTime now) const {
   const Instance peer = channels_[link].peer();
   if (!endpoint_.last_heard(peer)) return false;
-  const auto is_heard = [&](Instance node) {
-    const std::optional<LocalTime> heard = endpoint_.last_heard(node);
-    return heard && abs(now - *heard) < silent_after_cycles * cycle_;
-  };
-  if (!self_.is_turbine() || is_heard(peer)) return true;
-  unsigned seats_heard = 1U << peer.node.index;
-  for (const Channel& other : channels_) {
-    if (is_heard(other.peer())) seats_heard |= 1U << other.peer().node.index;
+  if (!self_.is_turbine() || is_heard(peer, now, silent_after_cycles)) return true;
+  return !seats_heard(now, silent_after_cycles).set(peer.node.index).all();
+}
+
+bool NodeLinks::Parts::is_heard(Instance peer, LocalTime now, std::int64_t cycles) const {
+  const std::optional<LocalTime> heard = endpoint_.last_heard(peer);
+  return heard && abs(now - *heard) < cycles * cycle_;
+}
+
+// A controller counts its own.
+Seats NodeLinks::Parts::seats_heard(LocalTime now, std::int64_t cycles) const {
+  Seats heard;
+  if (self_.is_replica()) heard.set(self_.index);
+  for (const Channel& channel : channels_) {
+    const NodeId node = channel.peer().node;
+    if (node.is_replica() && node.unit == self_.unit && is_heard(channel.peer(), now, cycles))
+      heard.set(node.index);
   }
-  return std::popcount(seats_heard) < replicas_per_unit;
+  return heard;
 }
 
 std::optional<Datagram> NodeLinks::Parts::next_frame(LinkIndex link, Round round, LocalTime now,
@@ -306,13 +321,19 @@ std::optional<Datagram> NodeLinks::Parts::next_frame(LinkIndex link, Round round
   Channel& channel = channels_[link];
   LinkReferences* references = references_of(link);
   std::uint64_t sequence = 0;
+  bool lacks_a_seat = false;
   if (references != nullptr) {
     if (channel.has_rows() && !is_worth_rows(link, now)) channel.send_only_time();
     sequence = endpoint_.sent_to(channel.peer()) + 1;
+    const bool is_station_link = self_.is_turbine() || channel.peer().node.is_turbine();
+    lacks_a_seat =
+        is_station_link && channel.has_rows() && !seats_heard(now, alone_after_cycles).all();
   }
   PayloadRoom room;
   const std::optional<FilledFrame> filled = channel.next_frame(
-      round, {queue_, counts_, references, endpoint_.peer(link), sequence, now, stamp}, room);
+      round,
+      {queue_, counts_, references, endpoint_.peer(link), sequence, now, stamp, lacks_a_seat},
+      room);
   if (!filled) return std::nullopt;
   const RowTraits& traits = filled->traits;
   if (traits.is_for_time) ++endpoint_.traffic().sent_for_time;

@@ -34,6 +34,7 @@ struct Posting {
   bool after_save = false;                 // see Replica::answer_with_save
   bool needs_synchronized_clock = false;   // or else it is dropped as it would leave (P5)
   LocalTime not_after = LocalTime::max();  // likewise
+  bool is_urgent = false;                  // a backlog without which the turbine gets no command
 };
 
 // The first three count rows that were posted and never sent, once for each recipient.

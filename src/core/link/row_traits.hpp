@@ -26,6 +26,7 @@ struct RowTraits {
   bool is_command = false;
   bool is_for_time = false;
   bool twice = false;
+  bool is_urgent = false;  // see Posting
   bool needs_synchronized_clock = false;
   std::uint16_t period_bytes = 0;  // if the row is a list of similar items, the size of one
 
