@@ -17,7 +17,7 @@ constexpr int saved_cycles_elsewhere = limits::report_period_cycles;
 constexpr std::uint8_t longest_turn_rounds = 32;
 constexpr std::int64_t cycles_per_search_turn = 4;  // for reports, an offer and votes
 
-constexpr std::uint64_t most_rush_frames = 48;
+constexpr std::uint64_t most_rush_frames = 80;  // that fits a controller's mailbox
 
 constexpr std::int64_t cycles_to_remember_loss = 3000;
 
