@@ -376,13 +376,15 @@ void ArrayClock::follow_latest(LocalTime now) {
     }
     const Reading& reading = *remote.reading;
     const bool may_be_near = abs(reading.offset) - reading.error <= timing_.clock_bound;
+    // Two clocks that differ by less than a round trip would each ignore or overshoot the other.
+    const bool is_within_noise = abs(reading.offset) <= 2 * reading.error;
     if (is_wide(reading) && narrow_lead > 0 && may_be_near) {
       // Its distant peers would follow each error forward, so it goes only as far as is proved.
       ahead = std::max(ahead, reading.offset - reading.error);
-    } else if ((is_wide(reading) || narrow_lead < 0) && may_be_near) {
+    } else if (is_within_noise || ((is_wide(reading) || narrow_lead < 0) && may_be_near)) {
       sum += reading.offset;
       ++clocks;
-    } else if (reading.offset > reading.error) {
+    } else {
       ahead = std::max(ahead, reading.offset);
     }
   }
