@@ -337,6 +337,23 @@ TEST_F(P5, GivesAReplicaThatHasMissedALeapTwoCyclesToFallSilent) {
   EXPECT_EQ(report().tally(PromiseId::p5).broken, 1);
 }
 
+TEST_F(P5, CountsThoseCyclesFromTheTurbinesLeapAndBlamesNoReplicaThatHasFollowedIt) {
+  const auto probe_after = [&](Duration delay) {
+    for (ReplicaIndex index = 0; index <= turbine_node_index; ++index) {
+      const ArrayTime time{now().time_since_epoch() + (index < 2 ? 0h : 1h)};
+      add(index, delay, ClockProbe{time, ClockState::synchronized});
+    }
+  };
+  turbine_ahead = 1h;
+  sleep(360'000);
+  probe_after(1ms);
+  probe_after(15ms);
+  idle();
+  EXPECT_EQ(report().tally(PromiseId::p5).broken, 0);
+  probe_after(15ms);
+  EXPECT_EQ(report().tally(PromiseId::p5).broken, 3);
+}
+
 TEST_F(P5, BlamesNoReplicaForALeapThatTheOnlyOtherSynchronizedOneHasJustMissed) {
   const auto probe_after = [&](Duration delay) {
     for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}}) {

@@ -66,16 +66,28 @@ CycleSet blind_cycles(const std::vector<Outage>& outages) {
 }
 
 // Whether the unit's time has just leapt for a cold start, and left this clock behind. A replica
-// that has missed the frames which say so has two cycles to fall silent.
+// that has missed the frames which say so has two cycles to fall silent. They count from the first
+// record of the new time: a replica's event, or a sample or a clock probe of the turbine.
 bool has_just_missed_a_leap(const UnitRun& run, const ProbedClock& own, TrueTime instant) {
-  const Cycle shown = Cycle{} + own.time.time_since_epoch() / run.info.timing.cycle;
-  const auto first = std::ranges::find_if(run.evidence.events, [&](const auto& event) {
-    if (event.cycle <= shown) return false;
-    const CycleRange between = through(shown, event.cycle);
-    return count(run.timeline.real_cycles(between)) < count(between);
-  });
-  return first != run.evidence.events.end() && first->at <= instant &&
-         instant <= first->at + 2 * run.info.timing.cycle;
+  const Duration cycle_length = run.info.timing.cycle;
+  const auto cycle_of = [&](ArrayTime time) {
+    return Cycle{} + time.time_since_epoch() / cycle_length;
+  };
+  const Cycle shown = cycle_of(own.time);
+  TrueTime first = TrueTime::max();
+  const auto note = [&](Cycle cycle, TrueTime at) {
+    if (cycle <= shown || at >= first) return;
+    const CycleRange between = through(shown, cycle);
+    if (count(run.timeline.real_cycles(between)) < count(between)) first = at;
+  };
+  for (const auto& event : run.evidence.events) note(event.cycle, event.at);
+  for (const auto& sample : run.evidence.samples) note(sample.cycle, sample.at);
+  for (const auto& probe : run.evidence.probes) {
+    if (probe.index == turbine_node_index && probe.state == ClockState::synchronized) {
+      note(cycle_of(probe.time), probe.at);
+    }
+  }
+  return first <= instant && instant <= first + 2 * cycle_length;
 }
 
 // Two clocks that are each within the bound of the unit's time are within twice it of each other.
@@ -87,23 +99,21 @@ void check_clocks(const AnalyzedRun& run, Findings& findings) {
     const auto excuses = [&, at = instant](const Outage& one) { return is_too_soon(run, one, at); };
     if (clocks.size() < 2 || holds(blind, cycle) || std::ranges::any_of(run.outages, excuses))
       continue;
-    // Of only two, neither has a majority, so one that is left behind explains their distance.
-    const auto is_left_behind = [&, at = instant](const ProbedClock& one) {
-      return one.index != turbine_node_index && has_just_missed_a_leap(run, one, at);
-    };
-    if (clocks.size() == 2 && abs(clocks.front().time - clocks.back().time) > furthest &&
-        std::ranges::count_if(clocks, is_left_behind) == 1)
-      continue;
-    for (const ProbedClock& own : clocks) {
+    // A clock that a leap has just left behind is not blamed, and is no evidence against another.
+    const ArrayTime latest = std::ranges::max(clocks, {}, &ProbedClock::time).time;
+    std::vector<ProbedClock> judged;
+    std::ranges::copy_if(clocks, std::back_inserter(judged), [&, at = instant](const auto& one) {
+      return one.index == turbine_node_index || latest - one.time <= furthest ||
+             !has_just_missed_a_leap(run, one, at);
+    });
+    for (const ProbedClock& own : judged) {
       if (own.index == turbine_node_index) continue;
       const auto distant = std::ranges::count_if(
-          clocks, [&](const ProbedClock& other) { return abs(other.time - own.time) > furthest; });
+          judged, [&](const ProbedClock& other) { return abs(other.time - own.time) > furthest; });
       findings.expect(
-          2 * static_cast<std::size_t>(distant) < clocks.size() ||
-              has_just_missed_a_leap(run, own, instant),
-          p5, cycle,
+          2 * static_cast<std::size_t>(distant) < judged.size(), p5, cycle,
           "replica {} is synchronized, yet over {:.0f} us from {} of {} other such clocks",
-          own.index, in_us(furthest), distant, clocks.size() - 1);
+          own.index, in_us(furthest), distant, judged.size() - 1);
     }
   }
 }
