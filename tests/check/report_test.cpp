@@ -119,6 +119,20 @@ TEST_F(Measuring, CountsOnlyTheDatagramsOfTheWindow) {
   EXPECT_NEAR(report().figures.sync_datagrams_per_node_s, 100, 1);
 }
 
+TEST_F(Measuring, FindsTheBusiestTenthOfASecondOfAllNodesTogetherEvenBeforeTheWindow) {
+  const auto totals = [&](ReplicaIndex node, Duration after, std::uint64_t sent) {
+    add(node, after, TrafficTotals{Incarnation{1}, {.sent = sent}, {.bytes_sent = sent * 100}});
+  };
+  for (std::uint64_t step = 0; step < 40; ++step) {
+    const Duration after = static_cast<std::int64_t>(step) * clock_probe_period - 1s;
+    totals(0, after, 5 * step + (step >= 3 ? 200 : 0) + (step >= 30 ? 250 : 0));
+    totals(1, after, 5 * step + (step >= 4 ? 100 : 0));
+  }
+  serve(100);
+  EXPECT_EQ(report().figures.peak_datagrams_per_turbine_cycle, 32);
+  EXPECT_EQ(report().figures.peak_bytes_per_turbine_cycle, 3200);
+}
+
 TEST_F(Measuring, OwesNothingForTheNumbersThatABlackStartLeapsOver) {
   fault(turbine_node_index, FaultKind::kill, 50ms);
   sleep(5);
@@ -367,7 +381,8 @@ TEST_F(RunFolder, GetsAReportWithThePublishedKeys) {
       "safe_stop_cycles_max rejoin_ms_p99 skew_unit_us_p999 skew_array_us_p999 setpoint_ack_ms_p99 "
       "setpoint_effect_ms_p99 setpoints_refused curtail_effect_ms_max datagrams_per_turbine_cycle "
       "sync_datagrams_per_node_s controller_cores plant_cores gateway_cores controller_pss_kib "
-      "machine_stall_gaps unserved_per_million latched_stops commit steal_s"};
+      "machine_stall_gaps unserved_per_million latched_stops commit steal_s "
+      "peak_bytes_per_turbine_cycle peak_datagrams_per_turbine_cycle"};
   for (std::string key; keys >> key;) EXPECT_TRUE(json.contains(key)) << key;
   // These commands are not the real law's.
   EXPECT_GT(json["promises"]["P1"]["broken"], 0);

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <map>
 #include <numbers>
 #include <numeric>
 #include <set>
@@ -24,10 +25,13 @@ constexpr NodeId turbine = NodeId::turbine(2);
 // 6": the millisecond, what was done, and to how many nodes or by how much.
 class Play : Executor, OperatorActions {
  public:
-  explicit Play(const std::string& events, const std::string& keys = "", int spares = 0)
+  explicit Play(const std::string& events, const std::string& keys = "", int spares = 0,
+                int group_size = 1)
       : scenario(parse_scenario(
-            fmt::format("{}\narray = {{ turbines = 12, hosts = 6, spares = {} }}\nevent = [{}]",
-                        keys, spares, events),
+            fmt::format(
+                "{0}\narray = {{ turbines = 12, hosts = 6, spares = {1}, "
+                "turbines_per_station = {2}, turbines_per_controller = {2} }}\nevent = [{3}]",
+                keys, spares, group_size, events),
             "play")),
         schedule(plan(array_config(scenario))),
         runner(scenario, schedule, *this) {}
@@ -54,7 +58,9 @@ class Play : Executor, OperatorActions {
 
  private:
   TrueTime now() override { return now_; }
-  std::optional<ReplicaIndex> leader_of(TurbineId /*turbine*/) override { return leader.index; }
+  std::optional<ReplicaIndex> leader_of(TurbineId id) override {
+    return other_leaders.contains(id) ? other_leaders.at(id) : leader.index;
+  }
   UnitHosts hosts_of_unit(TurbineId id) override {
     UnitHosts hosts{};
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index)
@@ -83,6 +89,9 @@ class Play : Executor, OperatorActions {
   void flip_state_bit(Instance node, TurbineId unit, std::size_t /*bit*/,
                       bool /*anywhere*/) override {
     hit("flip", {{{unit, node.node.index}, node.host}});
+  }
+  void set_row_loss(Instance /*node*/, TurbineId unit, double percent) override {
+    add_to_log(fmt::format("unit {} loses", unit), percent);
   }
   void set_links(const LinkTable& table) override { links = table; }
   void step_clock(Instance /*node*/, Duration step) override { add_to_log("step", in_us(step)); }
@@ -134,6 +143,7 @@ class Play : Executor, OperatorActions {
   Duration time_to_hit{};
   LinkTable links;
   std::optional<Instance> moved;
+  std::map<TurbineId, ReplicaIndex> other_leaders;
 };
 
 TEST(ScenarioRunner, RepeatsAnEventAndUndoesItOnTheSameNodes) {
@@ -145,6 +155,48 @@ TEST(ScenarioRunner, RepeatsAnEventAndUndoesItOnTheSameNodes) {
   EXPECT_EQ(play.faults.at(0).at, TrueTime{1'001'300us});
   EXPECT_EQ(play.fault(0).until, TrueTime{1'051'300us});
   EXPECT_THAT(play.in_force_at, IsEmpty());
+}
+
+TEST(ScenarioRunner, HitsAReplicasWholeNodeAndRecordsThatForEachOfItsUnits) {
+  for (const char* verb : {"'kill'", "'cut'", "'clock', step_us = 5", "'full_disk'"}) {
+    Play play{fmt::format("{{ at_s = 1, do = {}, target = 'leader:6', for_ms = 1 }}", verb), "", 0,
+              4};
+    play.other_leaders = {{5, 2}};
+    std::vector<std::tuple<int, int, bool>> hit;
+    for (const Entry& entry : play.until(2s).faults) {
+      hit.emplace_back(entry.node.unit, entry.node.index, std::get<Fault>(entry.record).was_leader);
+    }
+    EXPECT_THAT(hit, ElementsAre(std::tuple{4, 1, true}, std::tuple{5, 1, false},
+                                 std::tuple{6, 1, true}, std::tuple{7, 1, true}))
+        << verb;
+    for (const Instances& nodes : play.hits) {
+      EXPECT_THAT(nodes, ElementsAre(play.instance_of({4, 1})));
+    }
+  }
+}
+
+TEST(ScenarioRunner, TakesTheNodeOfEachGroupThatLeadsMostOfItsUnitsOrFewest) {
+  Play play{R"({ at_s = 1, do = 'pause', target = 'leader:all', for_ms = 1 },
+               { at_s = 2, do = 'kill', target = 'follower:all', for_ms = 1 })",
+            "", 0, 4};
+  play.other_leaders = {{0, 0}, {4, 2}, {5, 2}, {6, 2}, {11, 2}};
+  const auto node = [&](TurbineId unit, ReplicaIndex seat) {
+    return play.instance_of({unit, seat});
+  };
+  EXPECT_THAT(play.until(3s).hits.at(0), ElementsAre(node(0, 1), node(4, 2), node(8, 1)));
+  EXPECT_THAT(play.hits.at(2), ElementsAre(node(0, 2), node(4, 0), node(8, 0)));
+}
+
+TEST(ScenarioRunner, FlipsBitsAndLosesRowsOfOneUnitOfAGroup) {
+  Play play{R"({ at_s = 1, do = 'corrupt_state', target = 'leader:6' },
+               { at_s = 2, do = 'lose_rows', target = 'turbine:6', loss_percent = 5, for_ms = 3000 },
+               { at_s = 3, do = 'lose_rows', target = 'turbine:6', for_ms = 1000 })",
+            "", 0, 4};
+  EXPECT_THAT(play.until(9s).log,
+              ElementsAre("1000 flip 1", "2000 unit 6 loses 5", "3000 unit 6 loses 100",
+                          "4000 unit 6 loses 5", "5000 unit 6 loses 0"));
+  EXPECT_THAT(play.hits.at(0), ElementsAre(play.instance_of({6, 1})));
+  EXPECT_THAT(play.faults, SizeIs(3));
 }
 
 TEST(ScenarioRunner, SlowSignalsShortenNoPauseAndGoOnRecord) {

@@ -369,10 +369,16 @@ std::vector<Scenario> draw_runs(Scenario scenario, ScenarioRng& rng) {
 // Faults that hit one unit and spare the rest of its group. They make the units of a group differ
 // in their leaders, members and moves, which faults of whole nodes seldom do.
 void draw_faults_of_single_units(Scenario& scenario, ScenarioRng& rng) {
+  // A unit that has lost a host for good, and then another replica's memory, rightly stays stopped.
+  const bool may_corrupt = std::ranges::none_of(scenario.events, [](const ScenarioEvent& event) {
+    return !event.lasts && (std::holds_alternative<verb::Kill>(event.verb) ||
+                            std::holds_alternative<verb::Pause>(event.verb) ||
+                            std::holds_alternative<verb::Cut>(event.verb));
+  });
   const Duration longest_gap = rng.one_of({500ms, 2000ms, 6000ms});
   for (Duration at = rng.between(0ms, 1s); at < fault_span; at += rng.between(0ms, longest_gap)) {
     const Targets replicas = selectors({rng.one_of({"leader:any", "follower:any", "unit:any"})});
-    if (rng.chance(0.4)) {
+    if (rng.chance(0.4) && may_corrupt) {
       scenario.events.push_back({at, verb::CorruptState{rng.chance(0.8)}, replicas});
       continue;
     }

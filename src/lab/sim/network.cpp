@@ -67,12 +67,12 @@ void SimulatedNetwork::send(const Envelope& envelope, MachineLinks& sender) {
   const Destination& to = envelope.destination;
   const auto& healthy = env_.scenario.network;
   const auto listener = listeners_.find(key_of(to.address));
-  const bool is_rated = healthy.link_mbit_s &&
-                        (listener == listeners_.end() || &listener->second->machine() != &sender);
+  const bool is_rated =
+      mbit_s_ && (listener == listeners_.end() || &listener->second->machine() != &sender);
   CopyDelays arrivals = draw_delays(impairments_[to.impairment], env_.random);
   if (is_rated) {
     const std::optional<Duration> queued =
-        sender.out.at(to.network).enqueue(envelope.bytes.size(), env_.now(), *healthy.link_mbit_s);
+        sender.out.at(to.network).enqueue(envelope.bytes.size(), env_.now(), *mbit_s_);
     if (!queued) arrivals.clear();
     for (Duration& delay : arrivals) delay += queued.value_or(0ns);
   }
@@ -101,10 +101,9 @@ void SimulatedNetwork::send(const Envelope& envelope, MachineLinks& sender) {
 
 // Passes a packet over the link into the port's machine.
 void SimulatedNetwork::queue_for(SimulatedPort& port, Packet& packet) {
-  const std::optional<double> mbit_s = env_.scenario.network.link_mbit_s;
-  if (!mbit_s) return port.handle(packet.token());
+  if (!mbit_s_) return port.handle(packet.token());
   const std::optional<Duration> queued =
-      port.machine().in.at(packet.network).enqueue(packet.payload.size(), env_.now(), *mbit_s);
+      port.machine().in.at(packet.network).enqueue(packet.payload.size(), env_.now(), *mbit_s_);
   if (!queued) return recycle(packet);
   env_.queue.at(env_.now() + *queued, port, packet.token());
 }

@@ -47,6 +47,8 @@ class SimulatedNetwork {
   Packet& pack(Bytes bytes, NetworkIndex network = 0);
   void recycle(Packet& packet) { unused_.push_back(&packet); }
 
+  // Until this is called, links have no rate.
+  void set_rate(std::optional<double> mbit_s) { mbit_s_ = mbit_s; }
   void set_links(const LinkTable& links) { links_ = links; }
   [[nodiscard]] bool is_cut(Instance from, Instance to) const;      // on every network
   [[nodiscard]] bool is_sound(Instance one, Instance other) const;  // on some network
@@ -72,6 +74,7 @@ class SimulatedNetwork {
   // If the scenario has any garbage, these capture frames from the start.
   std::map<Instance, Attacker> attackers_;
   LinkTable links_;
+  std::optional<double> mbit_s_;
   std::deque<Packet> packets_;
   std::vector<Packet*> unused_;  // the last is taken first, since it is still in the cache
 };

@@ -84,7 +84,7 @@ class Simulation {
     }
   }
 
-  Run run() && {
+  Run run(std::optional<double> later_mbit_s = {}) && {
     RunInfo info = describe_run(env_.scenario.name, RunKind::simulation, schedule_,
                                 array_.stages().plans().back());
     info.seed = env_.scenario.seed;
@@ -92,7 +92,9 @@ class Simulation {
     info.sync_off = env_.scenario.clocks.sync == Sync::off;
     record_overload();
     try {
+      env_.network.set_rate(env_.scenario.network.link_mbit_s);
       start_up();
+      if (later_mbit_s) env_.queue.after(1s, [=, this] { env_.network.set_rate(later_mbit_s); });
       info.judged_from = env_.now();
       const Duration core_time = array_.core_time();
       play();
@@ -207,6 +209,10 @@ Run simulate(const Scenario& scenario, const Trace& trace, const Recorder& obser
 
 Run simulate_overloaded(const Scenario& scenario, const Overload& overload) {
   return Simulation{scenario, libraries_of(scenario), {}, {}, overload}.run();
+}
+
+Run simulate_with_slowing_links(const Scenario& scenario, double mbit_s) {
+  return Simulation{scenario, libraries_of(scenario), {}, {}}.run(mbit_s);
 }
 
 Run simulate_into(const std::filesystem::path& folder, const Scenario& scenario, const Trace& trace,

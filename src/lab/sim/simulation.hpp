@@ -35,6 +35,10 @@ Run simulate_into(const std::filesystem::path& folder, const Scenario& scenario,
 // An overloaded array may never start, so judge this run only by its report's violations.
 Run simulate_overloaded(const Scenario& scenario, const Overload& overload);
 
+// The links change to this rate a second into the scenario, so that the array starts on faster
+// ones.
+Run simulate_with_slowing_links(const Scenario& scenario, double mbit_s);
+
 // A few lines for a person, each ending in a newline.
 std::string summarize(const Run& run);
 
