@@ -145,7 +145,8 @@ void ProcessExecutor::disarm(Instance replica) {
   if (const auto process = parts_.supervisor.pid_of(replica)) await_stop(*process);
 }
 
-void ProcessExecutor::flip_state_bit(Instance controller, TurbineId unit, std::size_t bit, bool anywhere) {
+void ProcessExecutor::flip_state_bit(Instance controller, TurbineId unit, std::size_t bit,
+                                     bool anywhere) {
   os::FaultControls& controls = parts_.lab.controls(controller);
   controls.flipped_unit = unit;
   controls.flipped_bit = static_cast<std::uint32_t>(bit);
