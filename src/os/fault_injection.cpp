@@ -40,7 +40,7 @@ static_assert(std::atomic<Duration>::is_always_lock_free);
 static_assert(std::atomic<SensorFault>::is_always_lock_free);
 
 // On one network.
-struct MachineLinks {
+struct MachineQueues {
   Address address;
   RatedLink out;
   RatedLink in;
@@ -123,7 +123,7 @@ struct alignas(FaultControls) LabMemory::LabHeader {
   std::array<Impairment, most_impairments> impairments;
   double mbit_s = 0;
   std::atomic<std::size_t> rated_machines;  // how many of the following, which are sorted
-  std::array<MachineLinks, most_networks*(limits::hosts + limits::turbines + limits::gateways)>
+  std::array<MachineQueues, most_networks*(limits::hosts + limits::turbines + limits::gateways)>
       links;
 };
 
@@ -166,15 +166,15 @@ std::optional<Duration> LabMemory::queue(const UdpSocket& from, Address to,
                                          std::size_t bytes) const {
   const std::span machines = std::span{header().links}.first(header().rated_machines);
   if (machines.empty()) return 0ns;
-  const auto machine_at = [&](Address address) -> MachineLinks* {
+  const auto machine_at = [&](Address address) -> MachineQueues* {
     for (const Address name : {address, Address{address.ip, 0}}) {
-      const auto found = std::ranges::lower_bound(machines, name, {}, &MachineLinks::address);
+      const auto found = std::ranges::lower_bound(machines, name, {}, &MachineQueues::address);
       if (found != machines.end() && found->address == name) return &*found;
     }
     return nullptr;
   };
-  MachineLinks* sender = machine_at(from.address());
-  MachineLinks* receiver = machine_at(to);
+  MachineQueues* sender = machine_at(from.address());
+  MachineQueues* receiver = machine_at(to);
   if (sender == nullptr || receiver == nullptr || sender == receiver) return 0ns;
   const TrueTime now = true_now();
   const std::optional<Duration> out = sender->out.enqueue(bytes, now, header().mbit_s);

@@ -107,7 +107,7 @@ enum class Babbling : std::uint8_t { none, floods, spins, scribbles };
 enum class UnitBug : std::uint8_t { none, breaks_invariant, crashes, hangs };
 
 // The faults that a drill has set for one node, and what the node reports back.
-struct alignas(64) FaultControls {
+struct alignas(64) FaultControls {  // NOLINT(clang-analyzer-optin.performance.Padding): for reading
   // A node applies these at its next wake after `changes` has been incremented.
   std::atomic<std::uint32_t> changes;
   std::atomic<Duration> clock_stepped;  // the sum of all steps so far

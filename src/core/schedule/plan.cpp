@@ -146,6 +146,7 @@ Placement first_placement(const std::vector<Group>& groups, const ArrayConfig& c
                           const Random& random) {
   const std::vector<HostId> numbers = config.hosts_that_are(HostRole::active);
   std::vector<HostConfig> active;
+  active.reserve(numbers.size());
   for (const HostId host : numbers) active.push_back(config.hosts[host]);
   Placement placement = place_groups(groups.size(), active, random.stream(1));
   choose_leaders(placement, numbers.size(), random.stream(2));
@@ -157,7 +158,7 @@ Placement first_placement(const std::vector<Group>& groups, const ArrayConfig& c
   return balance_by_size(placement, groups, config, random.stream(4));
 }
 
-struct LaneMember {
+struct PlacedController {
   ReplicaPlan* controller = nullptr;
   Duration phase{};
   std::size_t replicas = 0;
@@ -165,8 +166,8 @@ struct LaneMember {
 
 // The controllers of one host during a stage.
 struct HostControllers {
-  std::vector<std::pair<Address, LaneMember>> before;  // including those that are leaving
-  std::vector<LaneMember> added;
+  std::vector<std::pair<Address, PlacedController>> before;  // including those that are leaving
+  std::vector<PlacedController> added;
 };
 
 // A host has as few lanes as its controllers fit in. Each lane gets whole batches of neighbouring
@@ -175,19 +176,19 @@ struct HostControllers {
 void assign_lanes(HostControllers host, const PortRange& range) {
   std::size_t replicas = 0;
   for (const auto& [_, member] : host.before) replicas += member.replicas;
-  for (const LaneMember& member : host.added) replicas += member.replicas;
+  for (const PlacedController& member : host.added) replicas += member.replicas;
   std::vector<std::multiset<Duration>> lanes(lanes_for(replicas));  // each replica's phase
-  const auto put = [&](std::size_t lane, const LaneMember& member) {
+  const auto put = [&](std::size_t lane, const PlacedController& member) {
     lanes.resize(std::max(lanes.size(), lane + 1));
     for (std::size_t nth = 0; nth < member.replicas; ++nth) lanes[lane].insert(member.phase);
   };
   for (const auto& [address, member] : host.before) put(address.port - range.first_port, member);
 
-  std::ranges::stable_sort(host.added, {}, [](const LaneMember& member) {
+  std::ranges::stable_sort(host.added, {}, [](const PlacedController& member) {
     return std::pair{replicas_per_lane - member.replicas, member.phase};  // the largest first
   });
   const std::uint32_t ip = ip_of(range.address);
-  for (const LaneMember& member : host.added) {
+  for (const PlacedController& member : host.added) {
     const auto overflows = [&](const auto& lane) {
       return lane.size() + member.replicas > replicas_per_lane;
     };
@@ -214,7 +215,7 @@ void assign_hosts_and_ports(GroupPlans& plans, std::size_t old_groups,
     plan.retired = plan.group.units().empty();
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
       ReplicaPlan& replica = plan.replicas[index];
-      const LaneMember member{&replica, plan.phase, plan.group.size};
+      const PlacedController member{&replica, plan.phase, plan.group.size};
       const HostId host = placement[nth][index];
       if (was_running) on_host[replica.host].before.emplace_back(replica.address, member);
       replica.previous.reset();
