@@ -196,7 +196,8 @@ TurbineNode<Object>::TurbineNode(const NodeConfig& node_config, const TurbineSta
                 saved.unit_format, {run_id_of(links_.incarnation()), start.proof()}),
       samples_(timetable_.timing, links_.incarnation(),
                object_.instruments().measurements_per_sample(), start.saved_by()),
-      black_box_(timetable_.timing, object_.instruments().measurements_per_sample() > 0),
+      black_box_(timetable_.timing, object_.instruments().measurements_per_sample() > 0,
+                 node_config.group.size > 1),
       fence_lost_(start.disk_state.has_value()),
       lease_(timetable_.timing.cycle, timetable_.sanitized(saved.used),
              start.disk_state.has_value(), start.now),
@@ -294,8 +295,9 @@ void TurbineNode<Object>::post(NodeLinks& node) {
   for (Seat seat = 0; seat < nodes.size(); ++seat) {
     const std::span<const Instance> to{&nodes[seat], 1};
     const Posting posting{.twice = samples_.sends_twice_to(seat)};
-    // The sample goes last, since a replica steps as soon as it has that.
-    while (const std::optional<Backlog> backlog = samples_.next_backlog(seat)) {
+    const LinkRoom room = node.room_to(nodes[seat], woke_at_);
+    // The sample goes last, since a replica steps as soon as it has that. A budget puts it first.
+    while (const std::optional<Backlog> backlog = samples_.next_backlog(seat, room)) {
       node.post(to, unit, head, *backlog, posting);
     }
     if (samples_.frame().earlier) {

@@ -41,8 +41,11 @@ constexpr unsigned source_bits = 2;
 constexpr std::uint8_t itself = 3;
 constexpr std::size_t shortest_period_bytes = 8;
 
-// Runs are their count, and for each the bytes that it skips and the bytes that it covers. A count
-// of zero stands for the entire row.
+// Runs begin with their count, and a count of zero stands for the entire row. Each is a number: the
+// bytes that it skips times four, plus its length if that is short. Otherwise its length follows.
+constexpr unsigned length_bits = 2;
+constexpr std::size_t long_run_bytes = 1U << length_bits;
+
 struct Run {
   std::uint16_t begin;
   std::uint16_t end;
@@ -158,13 +161,15 @@ void find_runs(std::size_t words, const auto& word_at, Runs& runs) {
   }
 }
 
-// What the runs and their bytes take at most.
+// What the runs and their bytes take.
 std::size_t cost_of(const Runs& runs) {
-  std::size_t cost = runs.size() < 0x80 ? 1 : 2;
+  const auto bytes_for = [](std::size_t number) -> std::size_t { return number < 0x80 ? 1 : 2; };
+  std::size_t cost = bytes_for(runs.size());
   std::size_t end = 0;
   for (const Run& run : runs) {
     const std::size_t length = run.end - run.begin;
-    cost += (run.begin - end < 0x80 ? 1 : 2) + (length < 0x80 ? 1 : 2) + length;
+    cost += bytes_for((run.begin - end) << length_bits) + length;
+    if (length >= long_run_bytes) cost += bytes_for(length);
     end = run.end;
   }
   return cost;
@@ -210,8 +215,9 @@ void put_runs(std::byte*& at, const Runs& runs, RowContext& context) {
   put_number(at, runs.size());
   std::size_t end = 0;
   for (const Run& run : runs) {
-    put_number(at, run.begin - end);
-    put_number(at, run.end - run.begin);
+    const std::size_t length = run.end - run.begin;
+    put_number(at, (run.begin - end) << length_bits | (length < long_run_bytes ? length : 0));
+    if (length >= long_run_bytes) put_number(at, length);
     for (end = run.begin; end < run.end; ++end) context.add_place(end);
   }
   for (; runs.empty() && end < context.size; ++end) context.add_place(end);
@@ -221,8 +227,12 @@ bool take_runs(Cursor& cursor, RowContext& context) {
   const std::size_t count = cursor.number();
   std::size_t place = 0;
   for (std::size_t run = 0; run < std::max<std::size_t>(count, 1) && cursor.is_ok(); ++run) {
-    if (count != 0) place += cursor.number();
-    const std::size_t length = count != 0 ? cursor.number() : context.size;
+    std::size_t length = context.size;
+    if (count != 0) {
+      const std::size_t both = cursor.number();
+      place += both >> length_bits;
+      length = both % long_run_bytes != 0 ? both % long_run_bytes : cursor.number();
+    }
     if (std::max(place, context.place_count) + length > context.size) return false;
     for (const std::size_t end = place + length; place < end; ++place) context.add_place(place);
   }
@@ -308,13 +318,12 @@ RowWriter::RowWriter(std::uint64_t frame, TurbineId first_unit,
   encoder.put(acknowledgement);
 }
 
-std::size_t RowWriter::context_for(std::uint8_t kind) {
-  const auto used = std::span{kinds_}.first(std::min(kinds_seen_, kinds_.size()));
-  if (const auto found = std::ranges::find(used, kind); found != used.end())
-    return static_cast<std::size_t>(found - used.begin());
-  const std::size_t context = kinds_seen_++ % kinds_.size();
-  kinds_[context] = kind;
-  return context;
+// Gives up the context that has been idle for longest.
+std::size_t RowWriter::context_for(std::size_t likeness) {
+  auto* use = std::ranges::find(uses_, likeness, &ContextUse::likeness);
+  if (use == uses_.end()) use = std::ranges::min_element(uses_, {}, &ContextUse::last_row);
+  *use = {likeness, rows_ + 1};
+  return static_cast<std::size_t>(use - uses_.begin());
 }
 
 bool RowWriter::add(const RowImage& row, std::size_t period_bytes) {
@@ -327,22 +336,24 @@ bool RowWriter::add(const RowImage& row, std::size_t period_bytes) {
 
   const auto unit = static_cast<std::uint8_t>(row.unit - first_unit_);
   const auto kind = std::to_integer<std::uint8_t>(row.bytes[kind_offset]);
-  RowLead lead{.context = context_for(kind)};
+  const std::optional<std::uint8_t> index =
+      references_ != nullptr ? references_->table().index_of(kind) : std::nullopt;
+  const StreamId stream{unit, index.value_or(0)};
+  Reference reference = index ? references_->reference_for(stream, frame_) : Reference{};
+  if (frame_ - reference.frame > oldest_age || reference.frame == frame_) reference = {};
+
+  // A row with a reference needs little from its neighbour, and must not spoil the context for the
+  // usual rows if it has another size.
+  RowLead lead{.context = context_for((reference.frame != 0 ? size << 8U : 0) | kind)};
   RowContext& context = contexts_[lead.context];
   std::byte* at = &payload_[used_ + 1];
   if (unit != last_unit_ + 1) lead.unit = unit == last_unit_ ? UnitIs::same : UnitIs::given;
   if (lead.unit == UnitIs::given) *at++ = std::byte{unit};
-
-  const std::optional<std::uint8_t> index =
-      references_ != nullptr ? references_->table().index_of(kind) : std::nullopt;
-  const StreamId stream{unit, index.value_or(0)};
   ImageWords change;
   if (!index && period_bytes >= shortest_period_bytes && 2 * period_bytes <= size) {
     lead.has_shape = put_shape(at, size, itself, period_bytes, context);
     combine_with_itself<change_from>(image.data(), period_bytes, image.data(), size, change.data());
   } else {
-    Reference reference = index ? references_->reference_for(stream, frame_) : Reference{};
-    if (frame_ - reference.frame > oldest_age || reference.frame == frame_) reference = {};
     lead.has_shape = put_shape(at, size, static_cast<std::uint8_t>(index ? *index + 1 : 0),
                                reference.frame != 0 ? frame_ - reference.frame : 0, context);
     combine_all<change_from>(reference.row, image.data(), size, change.data());
