@@ -158,7 +158,7 @@ Controller::Controller(const Controller& other)
     member.origin = std::make_shared<Origin>(*theirs.origin);
     if (member.is_saving) saves_.push_back({member.id.unit, &member.origin->saving});
     if (!theirs.replica) continue;
-    if (!theirs.is_awake && checksum_of(theirs.sealed) != theirs.checksum) {
+    if (!theirs.is_awake && memory_checksum(theirs.sealed) != theirs.checksum) {
       found_corrupt_.push_back(member.id);
       continue;
     }
@@ -206,7 +206,7 @@ Controller::Member* Controller::member_of(TurbineId unit) {
 Replica* Controller::awaken(Member& member) {
   if (!member.replica || std::exchange(member.is_awake, true)) return member.replica.get();
   for (const Region region : member.sealed) prefetch_lines(region);
-  if (checksum_of(member.sealed) != member.checksum) drop(member);
+  if (memory_checksum(member.sealed) != member.checksum) drop(member);
   return member.replica.get();
 }
 
@@ -221,7 +221,7 @@ void Controller::take_note_of(Member& member) {
 void Controller::seal(Member& member) {
   take_note_of(member);
   member.sealed = member.replica->regions();
-  member.checksum = checksum_of(member.sealed);
+  member.checksum = memory_checksum(member.sealed);
   member.is_awake = false;
 }
 
@@ -470,10 +470,11 @@ const Replica* Controller::replica(TurbineId unit) const {
 }
 
 bool Controller::is_catching_up() const {
-  const auto is_serving = [](const Member& member) {
-    return member.replica && member.replica->is_assigned() && !member.replica->is_catching_up();
-  };
-  return is_assigned() && std::ranges::none_of(members_, is_serving);
+  int lead_of_joiners = 0;
+  for_each_replica([&](TurbineId, const Replica& replica) {
+    if (replica.is_assigned()) lead_of_joiners += replica.is_catching_up() ? 1 : -1;
+  });
+  return lead_of_joiners > 0;
 }
 
 bool Controller::is_assigned() const {

@@ -92,12 +92,15 @@ class SentReferences {
   // From the peer's newest frame. `sent` is the last sequence number that this end has used.
   void on_acknowledgement(const Acknowledgement& acknowledgement, std::uint64_t sent);
 
+  [[nodiscard]] std::uint64_t newest_acknowledged() const { return newest_; }
+
   // For a row of frame `frame`.
   Reference reference_for(StreamId id, std::uint64_t frame);
   // Returns false if an earlier offer is still open.
   bool offer(StreamId id, std::uint64_t frame, Words row);
 
-  // Whether an offer has turned out to be lost since the last call.
+  // Whether, since the last call, an offer has turned out to be lost although the next frame
+  // arrived. A copy helps against such a loss, but not against an outage.
   bool take_loss() { return std::exchange(has_lost_, false); }
 
  private:
