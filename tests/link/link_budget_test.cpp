@@ -39,11 +39,11 @@ struct PlannedLink : LinkedNodes {
     }
   }
 
-  void post_bulk(TurbineId unit, int rows = 1) {
+  void post_bulk(TurbineId unit, int rows = 1, bool is_urgent = false) {
     for (int row = 0; row < rows; ++row) {
       Backlog backlog;
       fill_at_random(backlog.extract.entries, limits::bulk_bytes, random);
-      sender.post(unit, backlog, {.twice = true});
+      sender.post(unit, backlog, {.twice = true, .is_urgent = is_urgent});
     }
   }
 
@@ -67,7 +67,7 @@ class StationsLink : public testing::Test, protected PlannedLink {
 
 TEST_F(StationsLink, KeepsToItsBudgetWithAllItsSamplesWhateverElseIsPosted) {
   constexpr std::size_t cycles = 200;
-  constexpr std::size_t saved_cycles = 3;
+  constexpr std::size_t saved_cycles = 3;  // two, and a frame of debt
   send_samples(5);
   std::size_t bytes = 0;
   std::size_t datagrams = 0;
@@ -89,14 +89,33 @@ TEST_F(StationsLink, KeepsToItsBudgetWithAllItsSamplesWhateverElseIsPosted) {
   EXPECT_GT(sender.links->row_counts().over_budget, 0);
 }
 
-TEST_F(StationsLink, SendsCopiesOnlyOnceItHasLostAFrame) {
-  send_samples(10);
-  EXPECT_FALSE(last_frames.at(0).datagram.twice);
-  loses_frames = true;
-  send_samples(1);
-  loses_frames = false;
-  send_samples(2);
-  EXPECT_TRUE(last_frames.at(0).datagram.twice);
+TEST_F(StationsLink, SendsNoBacklogAgainWhileTheLastIsOnItsWay) {
+  send_samples(5);
+  std::size_t backlogs = 0;
+  for (int count = 0; count < 3; ++count) {
+    post_samples();
+    post_bulk(first);
+    for (const SentFrame& frame : sender.transmit(now += LinkedNode::cycle))
+      backlogs += units_with<Backlog>(receiver.receive(frame.bytes, now)).size();
+  }
+  EXPECT_EQ(backlogs, 1);
+}
+
+TEST_F(StationsLink, SpendsItsUnusedCreditOnlyOnUrgentBacklogsAndOnlyOnce) {
+  const auto backlogs_in = [&](int cycles, bool is_urgent) {
+    std::size_t backlogs = 0;
+    for (int count = 0; count < cycles; ++count) {
+      post_samples();
+      for (TurbineId unit = first; unit < first + units; ++unit) post_bulk(unit, 1, is_urgent);
+      backlogs += units_with<Backlog>(run_cycle()).size();
+    }
+    return backlogs;
+  };
+  send_samples(200);
+  EXPECT_LE(backlogs_in(5, false), 15);
+  EXPECT_GE(backlogs_in(5, true), 80);
+  backlogs_in(20, true);
+  EXPECT_LE(backlogs_in(5, true), 15);
 }
 
 TEST_F(StationsLink, SendsEverySampleAndSomeBacklogEvenIfTheSamplesAloneExceedItsBudget) {
@@ -158,7 +177,7 @@ TEST(Searches, TakeOneFrameACycleAndTheSameUnitsHaveTheirTurnOnEveryLink) {
     other.run_cycle();
   }
   std::set<TurbineId> served;
-  for (int cycle = 0; cycle < 100; ++cycle) {
+  for (int cycle = 0; cycle < 200; ++cycle) {
     const std::vector<TurbineId> turn = search(one);
     ASSERT_THAT(one.last_frames, SizeIs(1));
     ASSERT_LT(turn.size(), units);
@@ -166,6 +185,30 @@ TEST(Searches, TakeOneFrameACycleAndTheSameUnitsHaveTheirTurnOnEveryLink) {
     served.insert(turn.begin(), turn.end());
   }
   EXPECT_THAT(served, SizeIs(units));
+}
+
+TEST(Searches, ThatNeedSeveralFramesGetAllTheirRowsThroughInTheirTurn) {
+  PlannedLink link{LinkedNodes::controller(0), LinkedNodes::controller(1)};
+  const auto largest_state = [&] {
+    GroundState state;
+    auto& receipts = state.setpoint_state.receipts;
+    while (!receipts.full()) receipts.push_back({RequestId{link.random.next()}});
+    return state;
+  };
+  std::set<TurbineId> served;
+  std::size_t bytes = 0;
+  constexpr std::size_t cycles = 200;
+  for (std::size_t cycle = 0; cycle < cycles; ++cycle) {
+    for (TurbineId unit = first; unit < first + units; ++unit) {
+      for (int report = 0; report < 5; ++report)
+        link.sender.post(unit, MemberReport{.state = largest_state()});
+      link.sender.post(unit, BaseOffer{.state = largest_state()});
+    }
+    for (const TurbineId unit : units_with<BaseOffer>(link.run_cycle())) served.insert(unit);
+    bytes += link.last_bytes();
+  }
+  EXPECT_THAT(served, SizeIs(units));
+  EXPECT_LE(bytes, (cycles + 4) * link.budget().bytes);
 }
 
 TEST(Reports, ThatDoNotFitGoFirstTheNextTime) {
@@ -220,11 +263,13 @@ class StationWithThreeControllers : public testing::Test {
     for (int cycle = 0; cycle < cycles; ++cycle) {
       now += LinkedNode::cycle;
       for (const LinkedNode& each : controllers)
-        station.links->post({&each.self, 1}, first, {}, SampleFrame{});
+        station.links->post({&each.self, 1}, first, {}, SampleFrame{}, {.twice = true});
       const std::vector<SentFrame> frames = station.transmit(now);
       EXPECT_THAT(frames, SizeIs(replicas_per_unit));
       for (const SentFrame& frame : frames) {
         const ReplicaIndex index = frame.datagram.to.index;
+        twice[index] = frame.datagram.twice;
+        if (index == cut_off) continue;
         rows[index] = controllers[index].receive(frame.bytes, now).size();
         if (do_they_vote) controllers[index].post(first, Vote{});
         for (const SentFrame& answer : controllers[index].transmit(now)) {
@@ -239,12 +284,31 @@ class StationWithThreeControllers : public testing::Test {
   LocalTime now;
   LinkedNode station{LinkedNodes::station, peers()};
   std::vector<LinkedNode> controllers;
+  std::optional<ReplicaIndex> cut_off;
+  std::array<bool, replicas_per_unit> twice{};  // of the last cycle's frames
 };
 
 TEST_F(StationWithThreeControllers, SendsASilentOneOnlyTheTimeUntilItAnswers) {
   EXPECT_THAT(run(30, {1}), ElementsAre(1, 1, 1));
   EXPECT_THAT(run(30, {1}), ElementsAre(1, 0, 1));
   EXPECT_THAT(run(2, {}, false), ElementsAre(1, 1, 1)) << "a learner votes only after a sample";
+}
+
+TEST_F(StationWithThreeControllers, SendsCopiesOnlyToOneThatLosesSingleFrames) {
+  for (const auto& [index, cycles] : {std::pair{0, 3}, std::pair{2, 1}}) {
+    run(10, {});
+    EXPECT_THAT(twice, ElementsAre(false, false, false));
+    cut_off = static_cast<ReplicaIndex>(index);
+    run(cycles, {});
+    cut_off.reset();
+  }
+  run(2, {});
+  EXPECT_THAT(twice, ElementsAre(false, false, true));
+}
+
+TEST_F(StationWithThreeControllers, SendsCopiesToTwoThatAreAlone) {
+  run(60, {1});
+  EXPECT_THAT(twice, ElementsAre(true, false, true));
 }
 
 TEST_F(StationWithThreeControllers, KeepsSendingSamplesIfItIsTheOneThatIsDeaf) {

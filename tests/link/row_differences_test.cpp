@@ -87,6 +87,18 @@ TEST_F(Samples, ResumeAfterOnlyTheReceiverHasDroppedTheLinkAndTakenItBack) {
   EXPECT_EQ(send_samples(), units);
 }
 
+TEST_F(Samples, ThatAreResentAsABacklogCostLittleMoreThanTheyDidTheFirstTime) {
+  constexpr std::size_t entries = 10;
+  Backlog backlog;
+  for (std::size_t entry = 0; entry < entries; ++entry) {
+    const Encoded encoded{sample_of(first, cycle + entry).entry(), first_format};
+    backlog.extract.entries.append(encoded.bytes());
+  }
+  sender.post(first, backlog);
+  EXPECT_EQ(bytes_of(run_cycle().at(0).delivery.message), bytes_of(backlog));
+  EXPECT_LE(last_bytes(), 200 + entries * 24);
+}
+
 TEST(Reports, GetShortThoughTheGatewayHasNothingToSend) {
   LinkedNodes pair{LinkedNodes::controller(0), LinkedNodes::gateway, units};
   for (std::uint64_t cycle = 1; cycle <= 3; ++cycle) {
@@ -136,6 +148,10 @@ class BadLink : protected LinkedNodes {
         fill_at_random(backlog.extract.entries, random_.below(limits::bulk_bytes), random_);
         return backlog;
       case 1: return SafeStop{sample.sample.cycle};
+      case 5:
+        for (std::uint64_t back = random_.below(4); back < 4; ++back)
+          backlog.extract.entries.append(Encoded{sample_of(unit, cycle_ - back).entry()}.bytes());
+        return backlog;
       case 2: return TimeOnly{};
       case 3: return Leap{sample.sample.cycle, Cycle{random_.next()}};
       case 4: return SignalValues{sample.sample.cycle};

@@ -56,13 +56,13 @@ void check_round_trip(Bytes piece, LinkedNodes& pair) {
 
 std::vector<Input> seeds() {
   LinkedNodes pair = running();
-  Random random{1};
   Input payloads;
   Input samples;
   for (std::uint64_t cycle = 4; cycle <= 6; ++cycle) {
     post_samples(pair, cycle);
     Backlog backlog;
-    fill_at_random(backlog.extract.entries, 30 * cycle, random);
+    for (std::uint64_t entry = 3; entry < cycle; ++entry)
+      backlog.extract.entries.append(Encoded{sample_of(first, entry).entry()}.bytes());
     pair.sender.post(first + 2, backlog);
     pair.run_cycle();
     for (const SentFrame& frame : pair.last_frames) append_piece(payloads, payload_of(frame.bytes));
