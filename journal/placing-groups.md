@@ -23,9 +23,11 @@ The searches are the ones that placed units. They now treat a group as one unit 
   where 50 and 10 take little more than one, and a person could no longer tell a turbine's group by division.
 - **Unequal groups.** The first placement evens out the number of groups, which is enough when all have one size. Otherwise the search of
   the stages runs on it, with moves that cost nothing. Eight stations of 60 on six hosts then give each host exactly 240 replicas.
-- **When a load is even enough.** The search minimises the squares of the loads before it counts moves. With weights it would exchange
-  groups of 50 and 49, and so move 99 replicas to gain one. It now takes no such move once two hosts are within the largest group of each
-  other. For groups of one that is the old rule.
+- **When a load is even enough.** The search minimises the squares of the loads before it counts moves, so with weights it would move
+  whole groups to gain a few replicas. It now takes no such move once two hosts are within the largest group of each other, which for groups
+  of one is the old rule. Over 135 small arrays that grew twice, the second growth moved 5,978 replicas without that rule, and 130 with it.
+- **Leaders.** We first gave leaders the same slack in a first plan. A host could then start out leading nothing, and ten more turbines
+  moved 100 replicas to mend that. A first plan now evens out leaders as far as it can: 162 small growths moved 599 replicas before, and none after.
 - **Retired turbines keep their weight** until the whole group is retired. Otherwise retiring a few turbines could move hundreds of others.
 - **Lanes** are filled with the largest groups first. A spare's lanes take the groups in their order, so growth moves none. Dividing
   the first unit's number by 50, as before, could put 99 replicas in one lane once a short group has shifted the rest.

@@ -79,8 +79,13 @@ TEST(Groups, KeepTheirNamesAndHostsWhenUnitsRetire) {
 }
 
 TEST(Groups, DoNotMoveForALoadThatIsEvenEnough) {
-  const ArrayConfig config = grouped(300, 6, 50, 50);
-  EXPECT_EQ(placement_stats_of(plan(with_stage(config, {.new_turbines = 49}))).moves, 0);
+  const ArrayConfig config = with_stage(grouped(149, 4, 50, 50), {.new_turbines = 30});
+  EXPECT_EQ(placement_stats_of(plan(with_stage(config, {.new_turbines = 50}))).moves, 0);
+}
+
+TEST(Groups, OfUnequalSizesStartWithLeadersThatGrowthNeedNotMove) {
+  const ArrayConfig config = grouped(290, 6, 50, 50);
+  EXPECT_EQ(placement_stats_of(plan(with_stage(config, {.new_turbines = 10}))).moves, 0);
 }
 
 Stage random_stage(const ArrayConfig& config, Random& random) {

@@ -31,11 +31,9 @@ struct PlacementCost {
 // Keeps the cost up to date as replicas are added and removed.
 class CostMeter {
  public:
-  CostMeter(std::size_t hosts, int worst_pair, int largest_group)
-      : worst_pair_(worst_pair),
-        largest_group_(largest_group),
-        hosts_(hosts),
-        shared_(hosts * hosts) {}
+  // Leaders cost nothing while a host is less than `leader_step` from leading a third.
+  CostMeter(std::size_t hosts, int worst_pair, int leader_step)
+      : worst_pair_(worst_pair), leader_step_(leader_step), hosts_(hosts), shared_(hosts * hosts) {}
 
   // Adds a controller (`change` is its group's size) or removes it (minus that). `others` is its
   // group without it.
@@ -70,7 +68,7 @@ class CostMeter {
   void add_terms(const HostCounts& host, std::size_t phase, std::int64_t sign) {
     const int off_a_third = std::abs(replicas_per_unit * host.leaders - host.replicas);
     cost_.load += sign * squared(host.replicas);
-    cost_.leaders += sign * std::max(0, off_a_third - (replicas_per_unit * largest_group_ - 1));
+    cost_.leaders += sign * std::max(0, off_a_third - (replicas_per_unit * leader_step_ - 1));
     cost_.spread += sign * squared(host.in_phase[phase]);
   }
 
@@ -80,7 +78,7 @@ class CostMeter {
   }
 
   int worst_pair_;
-  int largest_group_;
+  int leader_step_;
   std::vector<HostCounts> hosts_;
   std::vector<int> shared_;
   PlacementCost cost_;
@@ -106,7 +104,7 @@ class Rebalancer {
         active_(config.hosts_that_are(HostRole::active)),
         before_(std::move(before)),
         replicas_on_(config.hosts.size()),
-        meter_(config.hosts.size(), config.worst_pair, largest_group_),
+        meter_(config.hosts.size(), config.worst_pair, before_.empty() ? 1 : largest_group_),
         random_(random) {
     before_.resize(groups.size(), no_hosts);
     start.resize(groups.size(), no_hosts);
