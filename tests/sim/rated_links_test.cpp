@@ -55,7 +55,7 @@ Run on_links_used_to(double percent, std::string_view events, double duration_s)
                                      calm_mbit_s() * 100 / percent);
 }
 
-TEST(AStationsLink, DISABLED_ThatIsHalfUsedCostsNoCycleWhenOneHostBrieflyLosesItsDatagrams) {
+TEST(AStationsLink, ThatIsHalfUsedCostsNoCycleWhenOneHostBrieflyLosesItsDatagrams) {
   const auto run = on_links_used_to(
       57.5,
       R"({at_s = 1.5, do = "cut", target = "plant", from = "host:0", one_way = true, for_ms = 30})",
@@ -71,7 +71,7 @@ TEST(AStationsLink, ThatIsAQuarterUsedCostsNoCycleWhenAHostCatchesUp) {
   EXPECT_TRUE(run.passed() && run.report.recovered()) << summarize(run);
 }
 
-TEST(AStationsLink, DISABLED_ThatIsHalfUsedTakesARestartAfterAnOutage) {
+TEST(AStationsLink, ThatIsHalfUsedTakesARestartAfterAnOutage) {
   for (const char* target : {"plant", "host:0"}) {
     const auto run =
         on_links_used_to(57.5,
