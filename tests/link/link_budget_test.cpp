@@ -112,10 +112,11 @@ TEST_F(StationsLink, SpendsItsUnusedCreditOnlyOnUrgentBacklogsAndOnlyOnce) {
     return backlogs;
   };
   send_samples(200);
-  EXPECT_LE(backlogs_in(5, false), 15);
+  const std::size_t in_budget = 6 * budget().bytes / limits::datagram_bytes;
+  EXPECT_LE(backlogs_in(5, false), in_budget);
   EXPECT_GE(backlogs_in(5, true), 80);
   backlogs_in(20, true);
-  EXPECT_LE(backlogs_in(5, true), 15);
+  EXPECT_LE(backlogs_in(5, true), in_budget);
 }
 
 TEST_F(StationsLink, SendsEverySampleAndSomeBacklogEvenIfTheSamplesAloneExceedItsBudget) {
