@@ -54,6 +54,12 @@ Three planted bugs survived at first.
 | One unit to a sync | The test waited until the disk was idle, and each sync followed the last at once. It now allows the time of one. |
 | The gateway goes by the first unit's hosts | Peers forward an order, so the new host saved it all the same. The test now demands that host's answer. |
 
+## What the fuzzer found
+
+Once `insider` could forge a row's head, CI's 1,000 inputs passed, but each of four longer runs ended within 3,000 with "a node would spin". A lead
+that was not a whole number of cycles put a replica's cycle out of step with its controller's, which then asked to be woken in the past. No
+sound node sends one, but a device's bug could, to all three replicas. Such a row now counts as malformed, and a turbine rounds down the lead on its disk.
+
 ## The model, and a device's side
 
 `log.pml` assumes that no entry names the incarnation of a replica that has just forgotten its state. A random number for each

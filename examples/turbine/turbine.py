@@ -105,6 +105,8 @@ class Turbine:
             self.receive(*delivery)
 
     def receive(self, header, row, seat, arrived_ns, ahead):
+        if row.lead_ns % self.cycle_ns:
+            return
         if row.kind == frames.VOTE:
             incarnation = frames.incarnation_of(header.incarnation, header.to_unit, row.life)
             self.samples.hear(seat, row.content, incarnation, ahead)

@@ -146,6 +146,12 @@ TEST_F(AUnitsLinks, DateARowByItsUnitsTime) {
   EXPECT_EQ(alice.open(frame, now).at(0).stamp.time, ArrayTime{1h + 5s});
 }
 
+TEST_F(AUnitsLinks, ReadNoRowWhoseLeadIsNotWholeCycles) {
+  connect(bob);
+  bob.links().set_lead(1h + 1ms);
+  EXPECT_TRUE(call(bob).empty());
+}
+
 TEST(AnIncarnation, DiffersWithTheProcessTheUnitAndTheLife) {
   std::set<Incarnation> all;
   for (std::uint64_t each = 0; each < 1000; ++each) {

@@ -189,7 +189,9 @@ TurbineNode<Object>::TurbineNode(const NodeConfig& node_config, const TurbineSta
     : timetable_(node_config.timetable),
       links_(node_config.self, node_config.self.unit, start.incarnation, node_config.peers),
       guess_(guess),
-      earlier_lead_(saved.lead > 0ns && is_within_max_duration(saved.lead) ? saved.lead : 0ns),
+      earlier_lead_(saved.lead > 0ns && is_within_max_duration(saved.lead)
+                        ? saved.lead - saved.lead % timetable_.timing.cycle
+                        : 0ns),
       object_(std::move(object)),
       actuator_(timetable_.timing, node_config.ratings,
                 start.proof().value_or(Proof{saved.latch}).latch, saved.durable, saved.locks,
@@ -292,7 +294,7 @@ void TurbineNode<Object>::post(NodeLinks& node) {
   if (const SignalValues* signals = samples_.frame().recorded ? black_box_.signals() : nullptr)
     node.post(nodes, unit, head, *signals);
   std::array<Bounded<Instance, seats>, 2> up_to_date;  // by whether they are sent it twice
-  for (Seat seat = 0; seat < nodes.size(); ++seat) {
+  for (Seat seat = 0; seat < static_cast<Seat>(nodes.size()); ++seat) {
     const std::span<const Instance> to{&nodes[seat], 1};
     const Posting posting{.twice = samples_.sends_twice_to(seat)};
     const LinkRoom room = node.room_to(nodes[seat], woke_at_);

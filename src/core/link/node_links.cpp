@@ -235,7 +235,8 @@ Row* NodeLinks::Parts::next_row() {
     if (!endpoint_.peer(frame.link).group.serves(image->unit)) continue;
     row_.unit = image->unit;
     row_.delivery = frame.delivery;
-    if (read_image(image->bytes, endpoint_.formats(), row_.head, row_.delivery.message))
+    if (read_image(image->bytes, endpoint_.formats(), row_.head, row_.delivery.message) &&
+        row_.head.lead % cycle_ == 0ns)
       return &row_;
     ++endpoint_.traffic().malformed;
   }

@@ -48,6 +48,24 @@ TEST(Findings, ASampleFromBeyondTimeOverflowsNothing) {
   EXPECT_EQ(play({Forge{.from = NodeId::turbine(Rig::unit), .message = sampled}}), 1);
 }
 
+// The replica's cycle then ended at another moment than its controller's, which woke in the past.
+TEST(Findings, ALeadOfPartOfACycleMakesNoControllerSpin) {
+  for (Duration lead = 1ms; lead < 20ms; lead += 2ms) {
+    Insider insider = Insider::running();
+    insider.perform(Mute{turbine_node_index});
+    insider.perform(Forge{.from = NodeId::turbine(Rig::unit), .head = RowHead{.lead = lead}});
+    insider.run(50ms);
+    EXPECT_EQ(insider.rig().traffic(0).malformed, 1U);
+  }
+}
+
+TEST(Findings, ATurbineKeepsOnlyWholeCyclesOfASavedLead) {
+  const SimulatedTurbine turbine{
+      node_config(turbine_node_index),
+      {.incarnation = Incarnation{1}, .disk_state = TurbineDiskState{.lead = 1h + 4ms}}};
+  EXPECT_EQ(turbine.disk_state().lead, 1h);
+}
+
 // For six cycles, one replica's vote has `epoch` for its leader or for its successor, and comes
 // ahead of the others. Returns the longest gap in the true commands.
 std::int64_t worst_gap_when_told_of(Epoch epoch, ReplicaIndex liar) {
