@@ -107,12 +107,14 @@ class AGroup : public testing::Test, protected WatchedGroup {
     return rig.disk(index, unit).value().setpoint_state.in_force.setpoints.power_limit_w;
   }
 
-  // Returns false if the bit was the node's own, which is for its shell to find.
+  // Returns false if the bit was the node's own.
   bool flips_a_bit_of_the_victim(ReplicaIndex index, std::size_t bit) {
     Controller& controller = rig.controller(index);
-    const Hash of_node = controller.checksum();
+    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): its memory is only read
+    const Regions memory = const_cast<Replica*>(controller.replica(victim))->regions();
+    const Hash before = checksum_of(memory);
     controller.flip_state_bit(victim, bit, true);
-    return controller.checksum() == of_node;
+    return checksum_of(memory) != before;
   }
 
   void flip_a_bit_of_the_victim(ReplicaIndex index) {
