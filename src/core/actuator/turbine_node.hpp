@@ -189,14 +189,17 @@ TurbineNode<Object>::TurbineNode(const NodeConfig& node_config, const TurbineSta
     : timetable_(node_config.timetable),
       links_(node_config.self, node_config.self.unit, start.incarnation, node_config.peers),
       guess_(guess),
-      earlier_lead_(saved.lead > 0ns && is_within_max_duration(saved.lead) ? saved.lead : 0ns),
+      earlier_lead_(saved.lead > 0ns && is_within_max_duration(saved.lead)
+                        ? saved.lead - saved.lead % timetable_.timing.cycle
+                        : 0ns),
       object_(std::move(object)),
       actuator_(timetable_.timing, node_config.ratings,
                 start.proof().value_or(Proof{saved.latch}).latch, saved.durable, saved.locks,
                 saved.unit_format, {run_id_of(links_.incarnation()), start.proof()}),
       samples_(timetable_.timing, links_.incarnation(),
                object_.instruments().measurements_per_sample(), start.saved_by()),
-      black_box_(timetable_.timing, object_.instruments().measurements_per_sample() > 0),
+      black_box_(timetable_.timing, object_.instruments().measurements_per_sample() > 0,
+                 node_config.group.size > 1),
       fence_lost_(start.disk_state.has_value()),
       lease_(timetable_.timing.cycle, timetable_.sanitized(saved.used),
              start.disk_state.has_value(), start.now),
@@ -290,12 +293,15 @@ void TurbineNode<Object>::post(NodeLinks& node) {
 
   if (const SignalValues* signals = samples_.frame().recorded ? black_box_.signals() : nullptr)
     node.post(nodes, unit, head, *signals);
+  const ActuatorFeedback& feedback = sample_->feedback;
+  const bool is_unserved = feedback.empty_cycles > 0 || feedback.latch.recoverable;
   std::array<Bounded<Instance, seats>, 2> up_to_date;  // by whether they are sent it twice
-  for (Seat seat = 0; seat < nodes.size(); ++seat) {
+  for (Seat seat = 0; seat < static_cast<Seat>(nodes.size()); ++seat) {
     const std::span<const Instance> to{&nodes[seat], 1};
-    const Posting posting{.twice = samples_.sends_twice_to(seat)};
-    // The sample goes last, since a replica steps as soon as it has that.
-    while (const std::optional<Backlog> backlog = samples_.next_backlog(seat)) {
+    const Posting posting{.twice = samples_.sends_twice_to(seat), .is_urgent = is_unserved};
+    const LinkRoom room = node.room_to(nodes[seat], woke_at_);
+    // The sample goes last, since a replica steps as soon as it has that. A budget puts it first.
+    while (const std::optional<Backlog> backlog = samples_.next_backlog(seat, room)) {
       node.post(to, unit, head, *backlog, posting);
     }
     if (samples_.frame().earlier) {

@@ -9,13 +9,15 @@ namespace {
 
 // Within a group, enough credit is saved to repair a lost frame in the next cycle. All the units
 // of a group may report in the same cycle, so a link to a gateway saves for a whole period.
-constexpr std::uint8_t saved_cycles_in_group = 3;
-constexpr std::uint8_t saved_cycles_elsewhere = limits::report_period_cycles;
+constexpr int saved_cycles_in_group = 2;
+constexpr int saved_cycles_elsewhere = limits::report_period_cycles;
 
 // A transfer is of use only once it is complete, so a unit keeps its turn until then. This is long
 // enough for the largest checkpoint, and ends the turn of a transfer that can never succeed.
 constexpr std::uint8_t longest_turn_rounds = 32;
-constexpr std::int64_t cycles_per_search_turn = 2;
+constexpr std::int64_t cycles_per_search_turn = 4;  // for reports, an offer and votes
+
+constexpr std::uint64_t most_rush_frames = 80;  // that fits a controller's mailbox
 
 constexpr std::int64_t cycles_to_remember_loss = 3000;
 
@@ -81,19 +83,24 @@ class Channel::Packing {
 Channel::Channel(NodeId self, const Peer& peer, Duration cycle)
     : peer_(peer.instance()),
       reads_differences_(!peer.id.is_turbine()),
-      saved_cycles_(self.is_in_unit() && peer.id.is_in_unit() ? saved_cycles_in_group
-                                                              : saved_cycles_elsewhere),
-      cycle_(std::max(cycle, 1ns)) {
+      is_in_group_(self.is_in_unit() && peer.id.is_in_unit()),
+      is_from_station_(self.is_turbine()),
+      cycle_(std::max(cycle, 1ns)),
+      congestion_(cycle_) {
   relink(peer);
 }
 
 void Channel::relink(const Peer& peer) {
   is_shared_ = is_shared(peer);
   const LinkBudget budget = is_shared_ ? peer.budget : LinkBudget{};
-  if (budget != credit_.budget()) credit_ = {budget, cycle_, saved_cycles_};
+  const int saved_cycles = is_in_group_ ? saved_cycles_in_group : saved_cycles_elsewhere;
+  if (budget != credit_.budget()) credit_ = {budget, cycle_, saved_cycles};
 }
 
-bool Channel::on_frame(const Delivery& frame) {
+// A gateway that is merely busy would look like a queue.
+bool Channel::on_frame(const Delivery& frame, LocalTime arrived) {
+  if (is_in_group_ && frame.round_trip)
+    congestion_.on_round_trip(*frame.round_trip, arrived, is_copying_);
   if (std::exchange(incarnation_, frame.incarnation) == frame.incarnation) return false;
   reads_differences_ = !peer_.node.is_turbine();
   return true;
@@ -101,8 +108,14 @@ bool Channel::on_frame(const Delivery& frame) {
 
 // ---- Filling frames ----
 
+LinkRoom Channel::room(LocalTime now) const {
+  if (!is_shared_) return LinkRoom::unlimited;
+  return congestion_.share(now) < 1 ? LinkRoom::congested : LinkRoom::budgeted;
+}
+
 void Channel::post(RowQueue& queue, const QueuedRow& row) {
   const RowClass row_class = row.traits.row_class;
+  has_urgent_backlog_ |= row.traits.is_urgent;
   const bool is_ranked = is_shared_ || row_class == RowClass::answer_after_save;
   queue.append(rows(is_ranked ? row_class : RowClass::cyclic), row);
 }
@@ -117,7 +130,7 @@ bool Channel::has_rows() const { return !std::ranges::all_of(rows_, &RowList::em
 // Rows that await a save have frames of their own, which the shell holds back.
 std::optional<FilledFrame> Channel::next_frame(Round round, const Sending& sending,
                                                PayloadRoom& room) {
-  if (is_shared_) credit_.refill(sending.now);
+  if (is_shared_) credit_.refill(sending.now, congestion_.share(sending.now));
   if (round == Round::bulk) return next_bulk(sending, room);
   if (auto frame = fill(RowClass::cyclic, RowClass::order, sending, room)) return frame;
   return fill(RowClass::answer_after_save, RowClass::answer_after_save, sending, room);
@@ -129,7 +142,7 @@ std::optional<FilledFrame> Channel::fill(RowClass first, RowClass last, const Se
   const bool is_held = first == RowClass::answer_after_save;
   bool has_rows = false;
   for (RowClass each = first; each <= last; each = after(each)) {
-    if (each != RowClass::cyclic && !credit_.allows_frame()) drop(each, sending);
+    if (!is_bulk(each) && !credit_.allows(each)) drop(each, sending);
     has_rows |= !rows(each).empty();
   }
   const bool is_for_time = first == RowClass::cyclic && owes_time_;
@@ -178,27 +191,66 @@ void Channel::drop(RowClass row_class, const Sending& sending) {
 void Channel::charge(FilledFrame& frame, const Sending& sending) {
   const std::size_t bytes =
       sizeof envelope_mark + packing_bytes + header_and_tag_bytes + frame.payload.size();
-  const bool is_cyclic = frame.traits.row_class == RowClass::cyclic;
-  credit_.spend(bytes, !is_cyclic);
-  if (sending.references->sent.take_loss()) lost_at_ = sending.now;
-  const bool is_lossy = abs(sending.now - lost_at_) < cycles_to_remember_loss * cycle_;
-  frame.traits.twice = frame.traits.twice && is_cyclic && is_lossy && sending.peer.second_ip == 0 &&
-                       credit_.allows_copy(bytes);
-  if (frame.traits.twice) credit_.spend(bytes, false);
+  RowTraits& traits = frame.traits;
+  credit_.spend(bytes, traits.row_class);
+  if (sending.references->sent.take_loss()) {
+    lost_at_ = sending.now;
+    if (is_copying_) congestion_.on_loss_despite_copies(sending.now);
+  }
+  const bool is_cyclic = traits.row_class == RowClass::cyclic;
+  const bool is_needed =
+      sending.lacks_a_seat || abs(sending.now - lost_at_) < cycles_to_remember_loss * cycle_;
+  traits.twice = traits.twice && is_cyclic && is_needed && sending.peer.second_ip == 0 &&
+                 congestion_.allows_copies(sending.now) && credit_.allows_copy(bytes);
+  if (traits.twice) credit_.spend(bytes, RowClass::cyclic);
+  if (is_cyclic) is_copying_ = traits.twice;
 }
 
 // ---- Taking turns ----
 
-// A search takes one frame in a wake, so the units that have no state start a few at a time.
 std::optional<FilledFrame> Channel::next_bulk(const Sending& sending, PayloadRoom& room) {
   if (!std::exchange(has_begun_turns_, true)) begin_turns(sending);
+  if (std::optional<FilledFrame> frame = next_search(sending, room)) return frame;
+  while (!rows(RowClass::transfer).empty() && !credit_.allows(RowClass::transfer) &&
+         rush_frames_ > 0 && credit_.draw_on_reserve()) {
+    --rush_frames_;
+  }
   std::optional<FilledFrame> frame;
-  if (credit_.allows_frame() && !std::exchange(has_sent_search_, true))
-    frame = fill(RowClass::search, RowClass::search, sending, room);
-  if (credit_.allows_frame() && !frame)
+  if (credit_.allows(RowClass::transfer))
     frame = fill(RowClass::transfer, RowClass::report, sending, room);
+  if (frame) ++transfer_frames_;
   if (!frame) end_turns(sending);
   return frame;
+}
+
+// Searches take one frame in a round, so the units that have no state start a few at a time. But a
+// search needs all its rows, so the first unit takes as many frames as those need.
+std::optional<FilledFrame> Channel::next_search(const Sending& sending, PayloadRoom& room) {
+  const RowList& searches = rows(RowClass::search);
+  if (searches.empty()) return std::nullopt;
+  const TurbineId unit = sending.queue.front(searches).unit;
+  if (searcher_ ? unit != searcher_ : !credit_.allows(RowClass::search)) return std::nullopt;
+  searcher_ = unit;
+  return fill(RowClass::search, RowClass::search, sending, room);
+}
+
+// A turbine resends what the last vote lacked. If that vote is older than the last backlog, the
+// entries are on their way. A lost backlog shows in the vote for the sample before it, so only a
+// congested link waits for the backlog's own acknowledgement.
+//
+// A turbine that gets no commands latches its stop unless its replicas catch up in time. Such
+// backlogs draw on the reserve, for twice as many frames as have just been seen to arrive before
+// the controller's wake. So they speed up only as far as the network is faster than the budget.
+void Channel::pace_backlogs(const Sending& sending) {
+  const std::uint64_t acknowledged = sending.references->sent.newest_acknowledged();
+  const bool is_congested = room(sending.now) == LinkRoom::congested;
+  if (acknowledged < before_transfers_ + (is_congested ? transfer_frames_ : 0))
+    return drop(RowClass::transfer, sending);
+  const std::uint64_t arrived = acknowledged - before_transfers_;
+  if (has_urgent_backlog_ && !is_congested && arrived <= transfer_frames_)
+    rush_frames_ = static_cast<std::uint8_t>(std::min(2 * arrived, most_rush_frames));
+  before_transfers_ = sending.sequence - 1;
+  transfer_frames_ = 0;
 }
 
 // A search needs the unit's turn on several links at once, so the time says whose turn it is.
@@ -210,6 +262,7 @@ void Channel::begin_turns(const Sending& sending) {
                            rows(RowClass::search));
   sending.queue.begin_with(turn_, rows(RowClass::report));
   RowList& transfers = rows(RowClass::transfer);
+  if (is_from_station_) pace_backlogs(sending);
   sending.queue.begin_with(turn_, transfers);
   if (transfers.empty()) return;
   const TurbineId first = sending.queue.front(transfers).unit;
@@ -228,7 +281,9 @@ void Channel::end_turns(const Sending& sending) {
   }
   for (const RowClass each : {RowClass::search, RowClass::transfer, RowClass::report})
     drop(each, sending);
-  has_begun_turns_ = has_sent_search_ = false;
+  has_begun_turns_ = has_urgent_backlog_ = false;
+  rush_frames_ = 0;
+  searcher_.reset();
 }
 
 }  // namespace tidal

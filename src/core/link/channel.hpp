@@ -8,6 +8,7 @@
 
 #include <array>
 
+#include "core/link/congestion.hpp"
 #include "core/link/link_credit.hpp"
 #include "core/link/node_links.hpp"
 #include "core/link/row_codec.hpp"
@@ -35,6 +36,7 @@ struct Sending {
   std::uint64_t sequence;  // of that frame
   LocalTime now;
   Stamp stamp;
+  bool lacks_a_seat;  // one of the group's controllers is silent, so the others need every frame
 };
 
 struct FilledFrame {
@@ -61,11 +63,12 @@ class Channel {
   // ---- What the peer's frames tell ----
 
   // Returns whether the peer has a new incarnation.
-  bool on_frame(const Delivery& frame);
+  bool on_frame(const Delivery& frame, LocalTime arrived);
   void on_layout(Layout layout) { reads_differences_ = layout != Layout::whole_only; }
 
   // ---- Sending ----
 
+  [[nodiscard]] LinkRoom room(LocalTime now) const;
   void post(RowQueue& queue, const QueuedRow& row);
   void touch() { owes_time_ = true; }
   // Drops the rows that wait. The peer is still sent a frame.
@@ -86,6 +89,8 @@ class Channel {
                                   PayloadRoom& room);
   bool pack(RowList& list, Packing& packing, const Sending& sending);
   std::optional<FilledFrame> next_bulk(const Sending& sending, PayloadRoom& room);
+  std::optional<FilledFrame> next_search(const Sending& sending, PayloadRoom& room);
+  void pace_backlogs(const Sending& sending);
   void begin_turns(const Sending& sending);
   void end_turns(const Sending& sending);
   void drop(RowClass row_class, const Sending& sending);
@@ -95,15 +100,22 @@ class Channel {
   bool is_shared_ = false;
   bool reads_differences_;
   bool owes_time_ = false;
+  bool is_in_group_;
+  bool is_from_station_;
+  bool is_copying_ = false;  // its last cyclic frame was sent twice
   bool has_begun_turns_ = false;
-  bool has_sent_search_ = false;  // since then
-  std::uint8_t saved_cycles_;
-  std::uint8_t turn_rounds_ = 0;  // for which that unit has been first
-  TurbineId turn_ = 0;            // the unit whose transfer or report goes first
+  bool has_urgent_backlog_ = false;
+  std::uint8_t transfer_frames_ = 0;   // in the last round that had any
+  std::uint8_t rush_frames_ = 0;       // that this round may still draw on the reserve
+  std::optional<TurbineId> searcher_;  // whose turn it is, once its first row has left
+  std::uint8_t turn_rounds_ = 0;       // for which that unit has been first
+  TurbineId turn_ = 0;                 // the unit whose transfer or report goes first
   Incarnation incarnation_{};
+  std::uint64_t before_transfers_ = 0;  // the last frame before those
   Duration cycle_;
   LocalTime lost_at_{-max_duration};  // when the link was last found to lose frames
   LinkCredit credit_;
+  Congestion congestion_;
   std::array<RowList, row_classes> rows_{};
 };
 

@@ -9,6 +9,7 @@
 
 #include "core/base/hash.hpp"
 #include "core/base/working_set.hpp"
+#include "core/link/link_room.hpp"
 #include "core/wire/row.hpp"
 
 namespace tidal {
@@ -33,6 +34,7 @@ struct Posting {
   bool after_save = false;                 // see Replica::answer_with_save
   bool needs_synchronized_clock = false;   // or else it is dropped as it would leave (P5)
   LocalTime not_after = LocalTime::max();  // likewise
+  bool is_urgent = false;                  // a backlog without which the turbine gets no command
 };
 
 // The first three count rows that were posted and never sent, once for each recipient.
@@ -72,6 +74,8 @@ class NodeLinks {
             const SampleFrame& sample, const Posting& posting = {});
   // Makes sure that the peer is sent a frame, and so this node's time, even if there is no row.
   void touch(Instance peer);
+
+  [[nodiscard]] LinkRoom room_to(Instance peer, LocalTime now) const;
 
   // The next frame. Send it at once, because any delay counts as time on the wire.
   std::optional<Datagram> transmit(LocalTime now, Stamp stamp = {});

@@ -17,6 +17,7 @@ enum class RowClass : std::uint8_t {
   report,
 };
 inline constexpr std::size_t row_classes = static_cast<std::size_t>(RowClass::report) + 1;
+constexpr bool is_bulk(RowClass row_class) { return row_class >= RowClass::search; }
 
 // Of a row, or of all the rows of a frame.
 struct RowTraits {
@@ -25,6 +26,7 @@ struct RowTraits {
   bool is_command = false;
   bool is_for_time = false;
   bool twice = false;
+  bool is_urgent = false;  // see Posting
   bool needs_synchronized_clock = false;
   std::uint16_t period_bytes = 0;  // if the row is a list of similar items, the size of one
 
