@@ -19,8 +19,8 @@ TEST(Overload, TheArrayIsCalmOnTwoThirdsOfItsCoresWithoutThePause) {
   EXPECT_NEAR(run.report.figures.wakes_per_turbine_cycle, 3, 0.02);
 }
 
-// One host is dead and another freezes, on cores that are short of time. With seed 1 this array
-// does not start, which is the open bug SEED-8.
+// One host is dead and another freezes, on cores that are short of time. With some seeds this
+// array does not start, which is the open bug SEED-8.
 TEST(SharedCores, StopEveryTurbineWithinFiveCyclesOfLosingTwoHosts) {
   const auto run = play(parse_scenario(R"(
       seed = 2
@@ -33,6 +33,16 @@ TEST(SharedCores, StopEveryTurbineWithinFiveCyclesOfLosingTwoHosts) {
                                        "two hosts lost"));
   EXPECT_EQ(run.report.figures.safe_stops, 200);
   EXPECT_LE(run.report.figures.safe_stop_cycles_max, 5);
+}
+
+TEST(SharedCores, LoseNoCycleToAHostsReturnIfItsAbsenceCostNone) {
+  Scenario scenario = load_scenario(TIDAL_SOURCE_DIR "/tests/sim/scenarios/rejoin-on-a-busy-core.toml");
+  EXPECT_EQ(play(scenario).report.figures.missed, 0);
+  scenario.array.turbines_per_controller = scenario.array.turbines_per_station;
+  scenario.cores.replica = 35us;
+  const auto run = play(scenario);
+  EXPECT_GT(run.busy_cores, 1.8);
+  EXPECT_EQ(run.report.figures.missed, 0);
 }
 
 TEST(SharedCores, LeaveNoFigureWithoutASampleAtZero) {

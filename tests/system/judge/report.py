@@ -74,7 +74,10 @@ def recomputed(folder, report, scenario, turbines):
     stops = [stop for turbine in turbines for stop in control.stops(turbine)]
     stops = [stop for stop in stops if stop.cycle <= report["last_cycle"]]
     figures = {f"setpoints_{name}": outcomes[name] for name in ("saved", "refused", "unknown")}
-    figures |= {"controller_processes": 3 * len(turbines), "safe_stops": len(stops)}
+    figures["safe_stops"] = len(stops)
+    station, group = (scenario["array"].get(f"turbines_per_{it}", 1) for it in ("station", "controller"))
+    firsts = [turbine for turbine in range(len(turbines)) if turbine % station % group == 0]
+    figures["controller_processes"] = 3 * len(firsts)
     if all(stop.cycle + control.RIDE_THROUGH_CYCLES < report["last_cycle"] for stop in stops):
         figures["released_stops"] = sum(stop.is_short for stop in stops)
         figures["latched_stops"] = len(stops) - figures["released_stops"]
