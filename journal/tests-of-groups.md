@@ -54,6 +54,18 @@ Three planted bugs survived at first.
 | One unit to a sync | The test waited until the disk was idle, and each sync followed the last at once. It now allows the time of one. |
 | The gateway goes by the first unit's hosts | Peers forward an order, so the new host saved it all the same. The test now demands that host's answer. |
 
+## Where a test begins
+
+A change to how cold clocks start moved the cycles by 30 µs against true time, and two tests failed. `start_up` ran in steps of 100 µs until
+a sample had left, and a trip takes 50 µs. So it was chance whether that sample was still in flight. It had arrived for as long as the tests had existed, 70 µs after leaving, and now it was 39 µs on its way.
+
+- `AJoiner.ReadsTheRunsNotesAtEveryStageOfARotationOfTheKeys` takes all the steps of a rotation in one instant, so the sample in flight had a key from two steps before.
+- `Replica.OneOfTheLastTwoWhoseClockIsBehindMissesOnlyTheCycleOfALostSample` steps a clock. We swept the moment of that step from 0 to 180 µs after the sample, in both turns of
+  the heartbeats, here and on 2826b930. Both builds gave the same: one cycle missed from 60 µs on in the test's turn, and otherwise two. So a dead
+  peer, a clock that jumps back 3 ms and a lost sample can together cost two cycles, and always could.
+
+`start_up` now always ends 70 µs after the sample has left, where it happened to end before. No test's demand changed.
+
 ## What the fuzzer found
 
 Once `insider` could forge a row's head, CI's 1,000 inputs passed, but each of four longer runs ended within 3,000 with "a node would spin". A lead

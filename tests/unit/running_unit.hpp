@@ -11,15 +11,17 @@ namespace tidal {
 inline constexpr ReplicaIndex leader = 0;
 inline constexpr int longest_horizon = limits::longest_horizon_cycles;
 
-// Ends just after a sample has left, with replica 0 leading.
+// Ends just after a sample has arrived, with no frame in flight and replica 0 leading.
 inline void start_up(Rig& rig) {
   rig.run(6s);
-  for (bool sampled = false; !sampled;) {
-    rig.run(100us, [&](Rig::Frame& frame) {
-      sampled = sampled || frame.as<SampleFrame>();
+  std::optional<TrueTime> sampled;
+  while (!sampled) {
+    rig.run(Rig::trip, [&](Rig::Frame& frame) {
+      if (frame.as<SampleFrame>()) sampled = rig.now();
       return true;
     });
   }
+  rig.run(*sampled + Rig::trip + 20us - rig.now());
   EXPECT_EQ(rig.last_obeyed().replica, leader);
 }
 
