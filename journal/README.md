@@ -166,4 +166,5 @@ injected fault, usually of `scenarios/calm.toml`.
 - [handover](handover.md): when a gateway's disk may go
 - [openfast-loop](openfast-loop.md): lockstep with OpenFAST, and ROSCO's hunting
 - [simulated-gateways](simulated-gateways.md): whole gateways in the simulator
+- [simulated-groups](simulated-groups.md): groups and links with a rate in the simulator, and what they found
 - [simulated-overload](simulated-overload.md): overload in the simulator

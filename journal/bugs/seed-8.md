@@ -1,15 +1,15 @@
 # SEED-8: On busy cores, the last turbines of a station may never start
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** runs of the simulator on shared cores.
 
 **Showed:** With 200 turbines on three hosts of one core each, a few turbines at the ends of their stations had no command 20 s after a cold start.
 That happened for 2 of 26 seeds at 2826b930, and for 4 of 28 in format 14. Those turbines stay stopped.
 
-**Cause:** One of their replicas never becomes sure of its clock, and a first start needs all three. Why it does not is not traced.
+**Cause:** The running array needs 96% of those cores. A lane that is never idle leaves its core idle for a sixteenth of each cycle, since Linux would otherwise stop it, so it then sheds its highest turbines for good. A first start needs all three replicas, and one of theirs is never woken.
 
-**Fix:** None yet. Replicas that share a host could share one clock, so that a replica's place in the queue would not matter.
+**Fix:** In part. The simulated lanes rested for longer than real ones, and now do not. The array then starts with seeds 1 to 3, in up to 16 s, and not with seed 4. In groups of 25 the same array needs 0.7 of a core in all, and starts.
 
 **Test:** `tests/open_bugs/scenarios/cold-start-on-busy-cores.toml`.
 

@@ -36,10 +36,11 @@ TEST(SharedCores, StopEveryTurbineWithinFiveCyclesOfLosingTwoHosts) {
 }
 
 TEST(SharedCores, LoseNoCycleToAHostsReturnIfItsAbsenceCostNone) {
-  Scenario scenario = load_scenario(TIDAL_SOURCE_DIR "/tests/sim/scenarios/rejoin-on-a-busy-core.toml");
+  Scenario scenario =
+      load_scenario(TIDAL_SOURCE_DIR "/tests/sim/scenarios/rejoin-on-a-busy-core.toml");
   EXPECT_EQ(play(scenario).report.figures.missed, 0);
   scenario.array.turbines_per_controller = scenario.array.turbines_per_station;
-  scenario.cores.replica = 35us;
+  scenario.cores.replica = 45us;
   const auto run = play(scenario);
   EXPECT_GT(run.busy_cores, 1.8);
   EXPECT_EQ(run.report.figures.missed, 0);

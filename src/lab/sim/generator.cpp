@@ -393,7 +393,7 @@ void draw_faults_of_single_units(Scenario& scenario, ScenarioRng& rng) {
 // One more run, of any kind, on an array of groups. This too has a stream of its own.
 void draw_run_in_groups(std::vector<Scenario>& scenarios) {
   ScenarioRng rng{random_for(scenarios.front(), RandomStream::groups).next()};
-  if (!rng.chance(0.2)) return;
+  if (!rng.chance(0.1)) return;
   Scenario scenario{.seed = scenarios.front().seed};
   draw_array(scenario, rng);
   draw_groups(scenario, rng);

@@ -56,7 +56,7 @@ bool ControllerProcess::finds_memory_corrupt() {
 }
 
 std::optional<Epoch> ControllerProcess::leader_epoch(TurbineId unit) const {
-  const Unit& own = units_[unit - id().unit];
+  const CarriedUnit& own = units_[unit - id().unit];
   const Replica* replica =
       controller_ && !own.may_be_corrupt ? controller_->replica(unit) : nullptr;
   if (replica == nullptr || !replica->is_leading()) return std::nullopt;
@@ -103,7 +103,7 @@ void ControllerProcess::receive(const UnpackedFrame& frame, LocalTime arrived) {
 Wake ControllerProcess::advance(LocalTime now) {
   if (const auto synced = std::exchange(synced_, std::nullopt)) controller_->save_finished(*synced);
   const Wake wake = controller_->advance(now);
-  for (Unit& unit : units_) unit.may_be_corrupt = false;
+  for (CarriedUnit& unit : units_) unit.may_be_corrupt = false;
   to_save_ = controller_->take_saves();
   return wake;
 }

@@ -43,7 +43,7 @@ class ControllerProcess final : public SimulatedProcess {
     std::size_t bit = 0;
   };
 
-  struct Unit {
+  struct CarriedUnit {
     std::unique_ptr<SimulatedLibrary> library;
     Epoch decided_epoch;
     bool may_be_corrupt = false;  // until the controller has checked it
@@ -66,7 +66,7 @@ class ControllerProcess final : public SimulatedProcess {
   void on_frames_sealed() override;
   void save(std::span<const UnitSave> saves);
 
-  std::vector<Unit> units_;  // from the group's first
+  std::vector<CarriedUnit> units_;  // from the group's first
   std::unique_ptr<Controller> controller_;
   std::span<const UnitSave> to_save_;  // once this wake's frames are sealed
   std::optional<bool> synced_;  // how the last save ended, until the controller has been told
