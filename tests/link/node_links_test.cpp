@@ -1,5 +1,6 @@
 // What holds for whole rows and for differences alike.
 #include <gmock/gmock.h>
+#include <malloc.h>
 
 #include "core/link/whole_rows.hpp"
 #include "link/linked_nodes.hpp"
@@ -121,6 +122,19 @@ TEST_P(Rows, ThatFindNoRoomAreCountedAndLeaveRoomForVotes) {
   EXPECT_GT(overflowed, 0);
   EXPECT_EQ(std::ranges::count(kinds, kind_of<CheckpointPart>()), 2000 - overflowed);
   EXPECT_EQ(std::ranges::count(kinds, kind_of<Vote>()), GetParam());
+}
+
+TEST_P(Rows, TakeNoMoreMemoryAtAControllerWhateverIsPostedOrRelinked) {
+  std::vector<Peer> peers = sender.peers;
+  for (HostId host = 3; host < 13; ++host)
+    peers.push_back(peer_of(sender.self, {{first, 2}, host}, {first, GetParam()}));
+  const auto heap_bytes = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  const std::size_t before = heap_bytes();
+  sender.links->relink(peers);
+  for (int row = 0; row < 20'000; ++row)
+    sender.post(static_cast<TurbineId>(first + row % GetParam()), Heartbeat{});
+  while (const auto frame = sender.links->transmit(now)) receiver.links->open(frame->bytes, now);
+  EXPECT_EQ(heap_bytes(), before);
 }
 
 TEST_P(Rows, AreInTheNewestFormatOfBothEndsThroughARollbackAndAnUpgrade) {

@@ -18,6 +18,8 @@ constexpr double losses_to_back_off = 3;
 constexpr double cycles_for_a_loss_to_fade = 8;
 
 constexpr double least_share = 1.0 / 16;
+// Heavy loss may have another cause, and replicas must catch up soon after it has ended.
+constexpr double least_share_after_losses = 1.0 / 2;
 constexpr double cycles_to_regain_all = 128;
 constexpr double cycles_for_a_queue_to_drain = 10;
 constexpr double shortest_pause_cycles = 50;
@@ -40,16 +42,16 @@ void Congestion::on_round_trip(Duration round_trip, LocalTime now, bool is_copyi
   const Duration step = abs(round_trip - std::exchange(last_round_trip_, round_trip));
   jitter_ += (std::min(step, cycle_) - jitter_) / round_trips_in_jitter;
   slow_round_trips_ = is_slow ? slow_round_trips_ + 1 : 0;
-  if (slow_round_trips_ >= slow_round_trips_to_back_off) back_off(now, is_copying);
+  if (slow_round_trips_ >= slow_round_trips_to_back_off) back_off(now, is_copying, least_share);
 }
 
 void Congestion::on_loss_despite_copies(LocalTime now) {
   const double faded = cycles_since(std::exchange(lost_at_, now), now) / cycles_for_a_loss_to_fade;
   recent_losses_ = std::max(recent_losses_ - faded, 0.0) + 1;
-  if (recent_losses_ >= losses_to_back_off) back_off(now, true);
+  if (recent_losses_ >= losses_to_back_off) back_off(now, true, least_share_after_losses);
 }
 
-void Congestion::back_off(LocalTime now, bool is_copying) {
+void Congestion::back_off(LocalTime now, bool is_copying, double least) {
   if (is_copying) {
     const bool is_again = cycles_since(paused_at_, now) < pause_cycles_ + shortest_pause_cycles;
     pause_cycles_ =
@@ -57,7 +59,7 @@ void Congestion::back_off(LocalTime now, bool is_copying) {
     paused_at_ = now;
   }
 
-  share_ = std::max(share(now) / 2, least_share);
+  share_ = std::clamp(least, share(now) / 2, share(now));
   backed_off_at_ = now;
   slow_round_trips_ = 0;
   recent_losses_ = 0;

@@ -24,7 +24,7 @@ class Congestion {
 
  private:
   [[nodiscard]] double cycles_since(LocalTime then, LocalTime now) const;
-  void back_off(LocalTime now, bool is_copying);
+  void back_off(LocalTime now, bool is_copying, double least);
 
   static constexpr LocalTime long_ago{-max_duration};
 

@@ -411,7 +411,9 @@ const RowCounts& NodeLinks::row_counts() const { return parts_->counts_; }
 
 void NodeLinks::add_regions(Regions& regions) {
   parts_->endpoint_.add_regions(regions);
-  add_region(regions, parts_->channels_.front(), parts_->channels_.back());
+  // In a group of one, channels remember nothing from one wake to the next.
+  if (!parts_->references_.empty())
+    add_region(regions, parts_->channels_.front(), parts_->channels_.back());
 }
 
 void NodeLinks::flip_reference_bit(std::size_t bit) {
