@@ -45,5 +45,5 @@ The gateways also fell behind at these sizes, on five cores, and answered few or
 
 ## A quota that was too small
 
-The first drill of groups, whose rows were still whole, left the last 11 to 18 turbines of each group held for good. A lane let a controller send 64 kB in a cycle, as it had a replica,
+The first drill of groups, whose rows were still whole, left about the last dozen turbines of each group held for good. A lane let a controller send 64 kB in a cycle, as it had a replica,
 and always dropped the same tail. The quota and the outbox now grow with the group.
