@@ -43,9 +43,10 @@ class Seat:
 
 
 class SampleLog:
-    def __init__(self, ride_through_cycles: int, incarnation: int, saved_by: int) -> None:
+    def __init__(self, ride_through_cycles: int, incarnation: int, saved_by: int, tag: int) -> None:
         """`saved_by` is the last run in the record that the turbine found on its disk, or 0."""
         self.last_pair, self.saved_by = 0, saved_by
+        self.type_tag = struct.pack("<I", tag)
         self.kept_entries = max(FEWEST_KEPT_ENTRIES, 2 * ride_through_cycles)
         self.seats = [Seat() for _ in range(LEARNER_SEAT + 1)]
         self.cycle = self.outbid = self.lossy_cycles = 0
@@ -92,7 +93,7 @@ class SampleLog:
             extract, first = self._extract(first, end, BACKLOG_BYTES)
             backlogs += 1
             yield frames.BACKLOG, run + extract
-        yield frames.SAMPLE, sample_start + run + self._sample_end(earlier)
+        yield frames.SAMPLE, sample_start + run + self._sample_end(earlier) + self.type_tag
 
     def copies_for(self, seat: int) -> int:
         return 2 if self._is_lossy() and not self.seats[seat].is_gone() else 1

@@ -51,7 +51,8 @@ class Turbine:
         self.fence = Fence(log, config, stop, Run(saved.proven_runs), tuple(saved.durable), saved.locks)
         ride_through_cycles = config["ride_through_ns"] // self.cycle_ns
         saved_by = saved.proven_runs[-1] if saved.proven_runs else 0
-        self.samples = SampleLog(ride_through_cycles, self.port.incarnation, saved_by)
+        tag = int(config["type"], 16)
+        self.samples = SampleLog(ride_through_cycles, self.port.incarnation, saved_by, tag)
         self.rotor = Rotor()
         self.is_shutting_down = False
 

@@ -74,7 +74,7 @@ CommissioningReport watch_device(const TurbineMap& map) {
 
 int check(const std::filesystem::path& file, const std::optional<ArrayConfig>& site = {}) {
   const TurbineMap map = parse_turbine_map(read_text_file(file), file);
-  if (site) require_fit(map, site->ratings, site->signals);
+  if (site) require_fit(map, site->types.own().ratings, site->types.own().signals);
   std::future<CommissioningReport> watching = std::async(std::launch::async, watch_device, map);
   // A Modbus request has a timeout of its own. A library's call has none, and cannot be cancelled.
   if (std::holds_alternative<DriverLibrary>(map.device) &&

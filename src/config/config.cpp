@@ -14,7 +14,7 @@
 #include "config/toml_table.hpp"
 #include "core/base/errors.hpp"
 #include "core/schedule/array_config.hpp"
-#include "core/schedule/ratings.hpp"
+#include "core/schedule/rating_keys.hpp"
 #include "core/schedule/stage.hpp"
 
 namespace tidal {
@@ -332,8 +332,7 @@ SiteConfig parse_config(std::string_view text, const std::filesystem::path& file
   array.turbines_per_station =
       static_cast<TurbineId>(root.integer("turbines_per_station", 1, limits::turbines, 1));
   array.timing = read_timing(root.table("timing"));
-  array.ratings = read_ratings(root.table("ratings"));
-  array.signals = read_catalog(root);
+  array.types = one_type(read_ratings(root.table("ratings")), read_catalog(root));
   array.hosts = read_machines(root, "host", replicas_per_unit, limits::hosts, read_host);
   array.plants = read_machines(root, "plant", 1, array.turbines, read_plant);
   array.gateways = read_machines(root, "gateway", 0, limits::gateways, read_gateway);
@@ -354,7 +353,7 @@ std::string to_toml(const SiteConfig& config) {
   toml::table root{{"turbines", config.array.turbines},
                    {"spare_after_s", in_s(config.array.spare_after)},
                    {"timing", as_table(config.array.timing)},
-                   {"ratings", as_table(config.array.ratings)},
+                   {"ratings", as_table(config.array.types.own().ratings)},
                    {"files", as_table(config.files)}};
   if (config.array.turbines_per_station > 1) {
     root.insert("turbines_per_station", config.array.turbines_per_station);
@@ -363,7 +362,7 @@ std::string to_toml(const SiteConfig& config) {
   insert_machines(root, "host", config.array.hosts);
   insert_machines(root, "plant", config.array.plants);
   insert_machines(root, "gateway", config.array.gateways);
-  return text_of(root) + to_toml(config.array.signals);
+  return text_of(root) + to_toml(config.array.types.own().signals);
 }
 
 std::string last_stage_toml(const ArrayConfig& config) {

@@ -15,7 +15,7 @@ void TurbineModel::advance(Duration cycle, const Demand& next) {
   for (Duration left = cycle; left > 0ns; left -= Rotor::longest_step) {
     const double step_s = in_s(std::min(left, Rotor::longest_step));
     sea_.advance(step_s);
-    rotor_.advance(step_s, sea_.flow_m_s());
+    rotor_.advance(step_s, flow_m_s());
     energy_j_ += rotor_.power_w() * step_s;
   }
   rotor_.obey(next);
@@ -23,9 +23,7 @@ void TurbineModel::advance(Duration cycle, const Demand& next) {
   instruments_.advance(cycle, next);
 }
 
-Sensors TurbineModel::read_sensors() {
-  return instruments_.read(device_.read(rotor_, sea_.flow_m_s()));
-}
+Sensors TurbineModel::read_sensors() { return instruments_.read(device_.read(rotor_, flow_m_s())); }
 
 template class TurbineNode<TurbineModel>;
 

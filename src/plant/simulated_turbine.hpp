@@ -40,6 +40,9 @@ class TurbineModel {
   void set_energy_j(std::uint64_t energy_j) { energy_j_ = static_cast<double>(energy_j); }
 
  private:
+  // Each turbine stands in a flow that suits it.
+  [[nodiscard]] double flow_m_s() const { return sea_.flow_m_s() * flow_scale(rotor_.ratings()); }
+
   Sea sea_;
   Rotor rotor_;
   double energy_j_ = 0;

@@ -7,7 +7,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "core/schedule/ratings.hpp"
+#include "core/schedule/rating_keys.hpp"
 
 // Times are written as integer nanoseconds, and a missing value as null.
 namespace nlohmann {
@@ -158,8 +158,8 @@ RunInfo describe_run(std::string name, RunKind kind, const Schedule& schedule) {
                .spares = schedule.config.hosts_that_are(HostRole::spare),
                .spare_after = schedule.config.spare_after,
                .timing = schedule.config.timing,
-               .ratings = schedule.config.ratings,
-               .signals = schedule.config.signals};
+               .ratings = schedule.config.types.own().ratings,
+               .signals = schedule.config.types.own().signals};
   for (const UnitPlan& unit : schedule.units) info.phases.push_back(unit.phase);
   if (const auto& stages = schedule.config.earlier_stages; !stages.empty()) {
     info.born_stopped = static_cast<TurbineId>(schedule.config.turbines - stages.front().turbines);

@@ -352,9 +352,10 @@ WrittenSite init_site(const fs::path& site, const std::optional<NewSite>& new_si
                      MissingMaps::allowed);
   write_keyrings(site, schedule, site_keys_of(site));
   written.schedule_changed = deployed && takes_a_stop(*deployed, schedule.config);
-  written.is_uprated =
-      deployed && (schedule.config.ratings.power_w > deployed->ratings.power_w ||
-                   schedule.config.ratings.speed_urad_s > deployed->ratings.speed_urad_s);
+  written.is_uprated = deployed && (schedule.config.types.own().ratings.power_w >
+                                        deployed->types.own().ratings.power_w ||
+                                    schedule.config.types.own().ratings.speed_urad_s >
+                                        deployed->types.own().ratings.speed_urad_s);
   if (deployed) written.former_gateways = former_gateways(*deployed, schedule.config);
   for (const std::string& address : written.machines) {
     write_private_file(machine_folder(site, address) / site_config_name, text);

@@ -257,6 +257,7 @@ std::string turbine_config_json(TurbineId turbine, const Schedule& schedule, con
       {"turbine", turbine},
       {"address", to_string(node_config.address)},
       {"schedule", fmt::format("{:016x}", static_cast<std::uint64_t>(node_config.schedule))},
+      {"type", fmt::format("{:08x}", static_cast<std::uint32_t>(node_config.type))},
       {"cycle_ns", timing.cycle.count()},
       {"phase_ns", node_config.timetable.phase.count()},
       {"slot_ns", timing.slot.count()},

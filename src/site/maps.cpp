@@ -19,7 +19,8 @@ void require_sound_maps(const fs::path& folder, const Schedule& schedule,
     for (const TurbineId turbine : config.turbines_in_service()) {
       if (schedule.units[turbine].plant != plant) continue;
       if (missing == MissingMaps::allowed && !exists(map_file_in(folder, turbine))) continue;
-      maps.push_back(read_fitting_map(folder, turbine, config.ratings, config.signals));
+      const TurbineType& type = config.types.of(turbine);
+      maps.push_back(read_fitting_map(folder, turbine, type.ratings, type.signals));
     }
     require_separate_devices(maps);
   }

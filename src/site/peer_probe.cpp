@@ -198,7 +198,8 @@ constexpr Duration wait_for_port = 100ms;
 }  // namespace
 
 PlanVersion PlanVersion::of(const Schedule& schedule) {
-  return {plan(after_stages(schedule.config, 0)).fingerprint,
+  const Hash first_plan = plan(after_stages(schedule.config, 0)).fingerprint;
+  return {hash_of(std::array{first_plan, hash_of(schedule.config.types.own().tag())}),
           static_cast<std::uint16_t>(config_version(schedule.config))};
 }
 

@@ -182,7 +182,7 @@ TEST(TheProofTest, FailsASecondSpeedWithAnotherScale) {
 }
 
 TEST(TheProofTest, RunsNoRotorAwayWhoseSensorsAreBothDead) {
-  UntestedTurbine turbine{{.pitch_effect = 0.7}, Ratings::cut_out_m_s};
+  UntestedTurbine turbine{{.pitch_effect = 0.7}, reference_model.cut_out_m_s};
   turbine.rig.faults[rotor_speed] = [](double last) { return 0.001 - last; };
   turbine.rig.show_second(0);
   EXPECT_EQ(turbine.follow_steps().failure, ProofFailure::witness_stands_still);

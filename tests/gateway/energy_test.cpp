@@ -34,7 +34,7 @@ class OneReading : public testing::Test {
   OperatingPoint with_power(std::int32_t power_w) {
     view.sample.cycle = view.sample.cycle + 1;
     view.sample.sensors.power_w = power_w;
-    return reader.read(view, reference_model, {.local = now, .cycle_length = 10ms})->point;
+    return reader.read(view, {}, {.local = now, .cycle_length = 10ms})->point;
   }
 
   static auto is(TimeCategory category, const std::map<LossCause, double>& lost = {}) {
@@ -212,8 +212,7 @@ TEST(PowerCurve, IsCloseToWhatAnUnlimitedTurbineProduces) {
     double potential_j = 0;
     for (int second = 0; second < 3'600; ++second) {
       turbine.run_for(1s);
-      potential_j +=
-          potential_power_w(reference_model, turbine.model.read_sensors().flow_mm_s / 1e3);
+      potential_j += TurbineType{}.potential_power_w(turbine.model.read_sensors().flow_mm_s / 1e3);
     }
     EXPECT_NEAR((static_cast<double>(turbine.model.energy_j()) - before_j) / potential_j, 1, 0.04);
   }
@@ -271,7 +270,7 @@ TEST_F(OneReading, AMeterThatWentBackCountsFromItsStartThoughNoGatewaySawThat) {
     view.sample.feedback.run = RunId{2};
     view.sample.feedback.energy_j = meter_j;
     view.sample.feedback.energy_at_start_j = {start_j};
-    const auto after = reader.read(view, reference_model, {now, midnight + 1h, {}, 10ms});
+    const auto after = reader.read(view, {}, {now, midnight + 1h, {}, 10ms});
     const EnergyTotals totals = totals_of({reading_at(0s, 9'000'000), after.value()});
     EXPECT_EQ(totals.metered_ms, 0) << "the earlier run may have made more";
     return totals.energy_j;
@@ -328,10 +327,10 @@ TEST_F(OneReading, TheTimeAcrossARestartIsAGapHoweverShort) {
     view = running;
     view.sample.cycle = view.sample.feedback.accepted_cycle = Cycle{100};
     view.sample.feedback.energy_j = 9'000'000;
-    const EnergyReading before = *reader.read(view, reference_model, {});
+    const EnergyReading before = *reader.read(view, {}, {});
     view.sample.cycle = Cycle{150};
     change(view.sample.feedback);
-    return is_observed(before, *reader.read(view, reference_model, {}), rules);
+    return is_observed(before, *reader.read(view, {}, {}), rules);
   };
   EXPECT_FALSE(is_observed_across([](auto& it) { it.energy_j = 8'900'000; }));
   EXPECT_FALSE(is_observed_across([](auto& it) { it.accepted_cycle = {}; }));

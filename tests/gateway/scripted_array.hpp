@@ -152,7 +152,7 @@ class ScriptedArray {
  private:
   static ArrayConfig config_of(TurbineId turbines, HostId spares, const SignalCatalog& signals) {
     ArrayConfig config = with_loopback_spares(loopback_config(turbines, 3 + turbines / 10), spares);
-    config.signals = signals;
+    config.types.own().signals = signals;
     return config;
   }
 

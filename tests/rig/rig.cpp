@@ -84,6 +84,7 @@ NodeConfig Rig::config_of(ReplicaIndex index) const {
   config.timetable.timing.clock_bound = clock_bound_;
   config.was_added = was_added_;
   config.signals = signals_;
+  config.type = types_.at(index);
   if (has_one_gateway_)
     config.peers.erase_if(
         [](const Peer& peer) { return peer.id.is_gateway() && peer.id.unit > 0; });

@@ -70,6 +70,8 @@ class Rig {
   // Likewise, for the turbine too.
   void bound_clocks(Duration bound) { clock_bound_ = bound; }
   void declare(const SignalCatalog& signals) { signals_ = table_of(signals); }
+  // Likewise, for one node.
+  void give_type(ReplicaIndex index, TypeTag type) { types_.at(index) = type; }
   // Likewise, for one replica. The laws must outlive it, and a copy of the rig would share them.
   void host(ReplicaIndex index, std::span<const HostedLaw> laws) { hosted_laws_.at(index) = laws; }
   void tell_of_new_laws(ReplicaIndex index) { replicas_.at(index)->on_laws_changed(); }
@@ -139,6 +141,7 @@ class Rig {
   std::array<SiteKeys, turbine_node_index + 1> keys_;
   Duration clock_bound_ = schedule().config.timing.clock_bound;
   SignalTable signals_;
+  std::array<TypeTag, replicas_per_unit + 1> types_{};
   bool holds_for_locks_ = false;
   bool has_one_gateway_ = false;
   bool was_added_ = false;

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "core/base/fields.hpp"
 #include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "schedule/refusal.hpp"
@@ -152,10 +153,30 @@ TEST(Plan, ChangesItsFingerprintWithAllThatNodesMustAgreeOn) {
       fingerprint_after([](auto& config) {
         config.plants.push_back({{"10.0.0.1", 20'000}});
       }),
-      fingerprint_after([](auto& config) { config.ratings.pitch_bandwidth_hz = 0.5; }),
-      fingerprint_after([](auto& config) { config.ratings.efficiency = 0.9; }),
       fingerprint_after([](auto& config) { config.gateways.pop_back(); })};
-  EXPECT_EQ(fingerprints.size(), 8);
+  EXPECT_EQ(fingerprints.size(), 6);
+}
+
+TEST(Plan, LeavesTheTypesOutOfItsFingerprints) {
+  ArrayConfig config = loopback_config(12, 6);
+  const Schedule before = plan(config);
+  config.types = one_type({.pitch_bandwidth_hz = 0.5}, {.faults = {"leak"}});
+  EXPECT_EQ(plan(config).fingerprint, before.fingerprint);
+  EXPECT_EQ(plan(config).timing_fingerprint, before.timing_fingerprint);
+}
+
+TEST(AType, HasAnotherTagForAnyOtherRatingOrSignal) {
+  std::set tags{TurbineType{}.tag(), TurbineType{.signals = {.faults = {"leak"}}}.tag()};
+  std::size_t types = tags.size();
+  TurbineType type;
+  for_each_field(type.ratings, [&](auto& rating) {
+    rating *= 2;
+    tags.insert(type.tag());
+    rating /= 2;
+    ++types;
+  });
+  EXPECT_EQ(tags.size(), types);
+  EXPECT_EQ((TurbineType{.name = "other", .law = "storm_control"}.tag()), TypeTag{});
 }
 
 TEST(Plan, KeepsItsFingerprintWhenMachinesChangeTheirAddresses) {

@@ -40,7 +40,7 @@ class LimitedFarm {
 
   // The sea first runs for `head_start`, and then the turbines do for 20 s.
   LimitedFarm(TurbineId count, SeaState sea, const Ratings& ratings, Duration head_start = 0s)
-      : ratings_(ratings), view_(count, cycle, ratings) {
+      : ratings_(ratings), view_(count, cycle, one_type(ratings)) {
     sea.seed *= 1'000;
     for (TurbineId id = 0; id < count; ++id) {
       ++sea.seed;

@@ -49,13 +49,13 @@ TEST(OtherRatings, BoundTheLawTheRotorAndTheSetpoints) {
 TEST(OtherRatings, ComeFromTheConfigAndMakeNodesRefuseEachOther) {
   const ArrayConfig usual = array_config(scenario_with(""));
   SiteConfig site{usual};
-  site.array.ratings = larger;
+  site.array.types.own().ratings = larger;
   site.array.spare_after = ArrayConfig{}.spare_after;  // a scenario's may be too short for a site
   const ArrayConfig read = parse_config(to_toml(site)).array;
   EXPECT_EQ(read.ratings, larger);
   EXPECT_NE(plan(read).timing_fingerprint, plan(usual).timing_fingerprint);
 
-  site.array.ratings.torque_nm = reference_model.torque_nm;
+  site.array.types.own().ratings.torque_nm = reference_model.torque_nm;
   EXPECT_THROW(plan(site.array), InputError);
 }
 

@@ -397,10 +397,10 @@ TEST_F(FilesDriver, ServesBesideMapsThatAreBrokenMissingOrForOneDevice) {
   }
   const SignalCatalog signals = catalog_of(parsed(map()).declared.signals);
   const std::array<TurbineId, 6> turbines{0, 1, 2, 3, 4, 5};
-  const PinnedMaps pinned = pin_maps(folder.path(), turbines, reference_model, signals);
+  const PinnedMaps pinned = pin_maps(folder.path(), turbines, one_type(reference_model, signals));
   EXPECT_TRUE(pinned.are_sound);
   const PlantMaps maps =
-      read_pinned_maps(pinned.files, folder.path(), turbines, reference_model, signals);
+      read_pinned_maps(pinned.files, folder.path(), turbines, one_type(reference_model, signals));
   EXPECT_THAT(maps.sound, ElementsAre(testing::Key(3)));
   EXPECT_THAT(maps.refused.at(0), HasSubstr("setings"));
   EXPECT_THAT(maps.refused.at(4), HasSubstr("is the same device as in"));
@@ -409,7 +409,9 @@ TEST_F(FilesDriver, ServesBesideMapsThatAreBrokenMissingOrForOneDevice) {
 TEST_F(FilesDriver, IsLoadedAsItWasPinnedWhateverIsDeployedLater) {
   const SignalCatalog signals = catalog_of(parsed(map()).declared.signals);
   const std::array<TurbineId, 1> turbines{0};
-  const auto pin = [&] { return pin_maps(folder.path(), turbines, reference_model, signals); };
+  const auto pin = [&] {
+    return pin_maps(folder.path(), turbines, one_type(reference_model, signals));
+  };
   EXPECT_FALSE(pin().are_sound);
   create_directory(folder / "maps");
   put("maps/0.toml", replaced(map(), TIDAL_DRIVERS "/", ""));
@@ -419,12 +421,13 @@ TEST_F(FilesDriver, IsLoadedAsItWasPinnedWhateverIsDeployedLater) {
   EXPECT_TRUE(pinned.are_sound);
 
   auto in_service =
-      read_pinned_maps(pinned.files, folder.path(), turbines, reference_model, signals);
+      read_pinned_maps(pinned.files, folder.path(), turbines, one_type(reference_model, signals));
   restore_pinned_libraries(pinned.files, in_service);
 
   put("maps/0.toml", "not a map");
   put("maps/libfiles.so", "not a library");
-  auto maps = read_pinned_maps(pinned.files, folder.path(), turbines, reference_model, signals);
+  auto maps =
+      read_pinned_maps(pinned.files, folder.path(), turbines, one_type(reference_model, signals));
   restore_pinned_libraries(pinned.files, maps);
   EXPECT_EQ(open_driver(maps.sound.at(0))->read().at(standard_input::power).value, -2'000);
   EXPECT_EQ(in_process(in_service.sound.at(0))->read().at(standard_input::power).value, -2'000);
@@ -437,9 +440,10 @@ TEST_F(FilesDriver, IsLoadedAsItWasPinnedThoughNoTemporaryFileCanBeMade) {
   const std::array<TurbineId, 1> turbines{0};
   const std::string usual = std::filesystem::temp_directory_path();
   ::setenv("TMPDIR", "/proc", 1);
-  const PinnedMaps pinned = pin_maps(folder.path(), turbines, reference_model, signals);
+  const PinnedMaps pinned = pin_maps(folder.path(), turbines, one_type(reference_model, signals));
   EXPECT_THAT(pinned.warning, testing::Optional(HasSubstr("room for temporary files")));
-  auto maps = read_pinned_maps(pinned.files, folder.path(), turbines, reference_model, signals);
+  auto maps =
+      read_pinned_maps(pinned.files, folder.path(), turbines, one_type(reference_model, signals));
   EXPECT_NO_THROW(restore_pinned_libraries(pinned.files, maps));
   ::setenv("TMPDIR", usual.c_str(), 1);
   EXPECT_EQ(in_process(maps.sound.at(0))->read().at(standard_input::power).value, -2'000);
@@ -449,8 +453,9 @@ TEST_F(FilesDriver, FindsWhatLayBesideItThoughNoTemporaryFileCanBeMade) {
   create_directory(folder / "maps");
   put("maps/0.toml", replaced(map(), TIDAL_DRIVERS "/", ""));
   for (const char* file : {"maps/libfiles.so", "maps/libvendor.so.1"}) put(file, "code");
-  const PinnedMaps pinned = pin_maps(folder.path(), std::array<TurbineId, 1>{}, reference_model,
-                                     catalog_of(parsed(map()).declared.signals));
+  const PinnedMaps pinned =
+      pin_maps(folder.path(), std::array<TurbineId, 1>{},
+               one_type(reference_model, catalog_of(parsed(map()).declared.signals)));
   PlantMaps maps{{{0, parse_turbine_map(pinned.files.begin()->second, folder / "maps/0.toml")}}};
   const std::string usual = std::filesystem::temp_directory_path();
   ::setenv("TMPDIR", "/proc", 1);
@@ -468,8 +473,9 @@ TEST_F(FilesDriver, FindsWhatLayBesideItThoughItsServiceBeganWithNoRoomForTempor
   const std::string usual = std::filesystem::temp_directory_path();
   ::setenv("TMPDIR", "/proc", 1);
   ::setenv("RUNTIME_DIRECTORY", (folder / "run").c_str(), 1);
-  const PinnedMaps pinned = pin_maps(folder.path(), std::array<TurbineId, 1>{}, reference_model,
-                                     catalog_of(parsed(map()).declared.signals));
+  const PinnedMaps pinned =
+      pin_maps(folder.path(), std::array<TurbineId, 1>{},
+               one_type(reference_model, catalog_of(parsed(map()).declared.signals)));
   ::unsetenv("RUNTIME_DIRECTORY");
   ::setenv("TMPDIR", usual.c_str(), 1);
   const std::filesystem::path copy = pinned.files.at(folder / "maps/libvendor.so.1");
@@ -480,8 +486,9 @@ TEST_F(FilesDriver, FindsWhatLayAroundItWhenItIsLoadedAsItWasPinned) {
   create_directory(folder / "maps");
   put("maps/0.toml", replaced(map(), TIDAL_DRIVERS "/", ""));
   for (const char* file : {"maps/libfiles.so", "maps/libvendor.so.1", "licence"}) put(file, "old");
-  const PinnedMaps pinned = pin_maps(folder.path(), std::array<TurbineId, 1>{}, reference_model,
-                                     catalog_of(parsed(map()).declared.signals));
+  const PinnedMaps pinned =
+      pin_maps(folder.path(), std::array<TurbineId, 1>{},
+               one_type(reference_model, catalog_of(parsed(map()).declared.signals)));
   put("maps/libvendor.so.1", "new");
   put("maps/libfiles.so", "new");
   PlantMaps maps{{{0, parse_turbine_map(pinned.files.begin()->second, folder / "maps/0.toml")}}};

@@ -154,9 +154,9 @@ TEST(TurbineMap, RefusesASignalThatWouldBeRounded) {
 TEST(TurbineMap, ThatRoundsAMeasurementStillServesAPlantWithAWarning) {
   const std::string text =
       example_map() + "[[input]]\nname='w'\naddress=104\nunit='kWh'\nmin=0\nmax=4294967295\ntype=";
-  const auto maps = read_pinned_maps({{"site/maps/0.toml", text + "'uint32'"}}, "site",
-                                     std::array<TurbineId, 1>{}, reference_model,
-                                     catalog_of(parsed(text + "'float32'").declared.signals));
+  const auto maps = read_pinned_maps(
+      {{"site/maps/0.toml", text + "'uint32'"}}, "site", std::array<TurbineId, 1>{},
+      one_type(reference_model, catalog_of(parsed(text + "'float32'").declared.signals)));
   EXPECT_THAT(maps.sound.at(0).declared.warnings,
               testing::ElementsAre(HasSubstr("would round w to steps of 10")));
 }

@@ -28,10 +28,11 @@ SignalCatalog catalog_in(std::string_view text) {
 TEST(ASitesSignals, SurviveItsConfigAndChangeOnlyWithAStopOfTheArray) {
   const ArrayConfig plain = loopback_config(2, 3);
   ArrayConfig with = plain;
-  with.signals = catalog_in(declared);
-  EXPECT_EQ(with.signals.inputs.at(1).unit, "deg");
-  EXPECT_EQ(parse_config(to_toml(SiteConfig{with})).array.signals, with.signals);
-  EXPECT_NE(plan(with).timing_fingerprint, plan(plain).timing_fingerprint);
+  with.types.own().signals = catalog_in(declared);
+  EXPECT_EQ(with.types.own().signals.inputs.at(1).unit, "deg");
+  EXPECT_EQ(parse_config(to_toml(SiteConfig{with})).array.types.own().signals,
+            with.types.own().signals);
+  EXPECT_NE(with.types.own().tag(), plain.types.own().tag());
   EXPECT_THROW(require_successor(plain, with), InputError);
 }
 

@@ -287,11 +287,11 @@ void test_law(const LawTestFlags& flags, bool asks_array) {
   } else {
     const ArrayConfig site = flags.config ? read_config(*flags.config).array : ArrayConfig{};
     if (library)
-      return print_trial(flags.law,
-                         try_library_at(site.timing, site.ratings, site.signals, library));
-    trial =
-        try_here_and_in_a_controller(os::installed_law(flags.law), os::installed_law(flags.against),
-                                     site.timing, site.ratings, site.signals);
+      return print_trial(flags.law, try_library_at(site.timing, site.types.own().ratings,
+                                                   site.types.own().signals, library));
+    trial = try_here_and_in_a_controller(os::installed_law(flags.law),
+                                         os::installed_law(flags.against), site.timing,
+                                         site.types.own().ratings, site.types.own().signals);
   }
   write_text(flags.out, lab::trial_html(trial));
   fmt::print("{}The plots are in {}.\n", lab::trial_table(trial), flags.out);

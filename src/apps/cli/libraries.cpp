@@ -61,7 +61,7 @@ law::HostOptions host_options_at(const std::filesystem::path& site) {
   for (const char* name : {up_config_name, site_config_name}) {
     if (exists(site / name)) array = read_config(site / name).array;
   }
-  return host_options(array.timing, array.ratings, array.signals);
+  return host_options(array.timing, array.types.own().ratings, array.types.own().signals);
 }
 
 void report(const GatewayFlags& flags, std::string_view done,

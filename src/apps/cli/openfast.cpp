@@ -5,6 +5,7 @@
 #include "apps/cli/commands.hpp"
 #include "client/terminal.hpp"
 #include "core/law/library_law.hpp"
+#include "core/schedule/rating_keys.hpp"
 #include "lab/openfast/openfast_trial.hpp"
 #include "law/hosted_library.hpp"
 #include "os/law_guard.hpp"

@@ -52,9 +52,8 @@ class PlannedStopCheck {
       return build_.schedule.units[turbine].plant != plant ||
              !exists(map_file_in(folder_, turbine));
     });
-    const PinnedMaps pinned = pin_maps(folder_, turbines, array.ratings, array.signals);
-    const PlantMaps maps =
-        read_pinned_maps(pinned.files, folder_, turbines, array.ratings, array.signals);
+    const PinnedMaps pinned = pin_maps(folder_, turbines, array.types);
+    const PlantMaps maps = read_pinned_maps(pinned.files, folder_, turbines, array.types);
     for (const auto& refusal : maps.refused) obstacles_.push_back(refusal.second);
     for (const auto& sound : maps.sound) attempt([&] { make_driver(sound.second); });
   }

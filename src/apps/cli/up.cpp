@@ -69,7 +69,7 @@ ArrayConfig fitted_config(const UpOptions& options) {
 // The turbines, machines and stages of `staged`, with all else from `settings`.
 ArrayConfig with_settings(ArrayConfig staged, const ArrayConfig& settings) {
   staged.timing = settings.timing;
-  staged.ratings = settings.ratings;
+  staged.types.own().ratings = settings.types.own().ratings;
   staged.spare_after = settings.spare_after;
   staged.turbines_per_station = settings.turbines_per_station;
   staged.gateways = settings.gateways;

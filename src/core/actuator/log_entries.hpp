@@ -20,6 +20,7 @@ struct SampleRecord {
   StopCause stop_cause = StopCause::none;
   LockSet locks;                                // that the actuator enforces
   std::array<bool, replicas_per_unit> voted{};  // in the cycle of the sample before
+  TypeTag type{};
 };
 
 // A sample's measurements follow its record, in as many parts as it takes: a record must be short.

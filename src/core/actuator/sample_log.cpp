@@ -28,8 +28,8 @@ bool fits(const SampleFrame& frame) {
 }  // namespace
 
 SampleLog::SampleLog(const Timing& timing, Incarnation turbine, std::size_t measurements_per_sample,
-                     RunId saved_by)
-    : frame_{.run = {1, turbine}},
+                     RunId saved_by, TypeTag type)
+    : frame_{.run = {1, turbine}, .type = type},
       preface_{.saved_by = saved_by},
       entry_room_bytes_(max_encoded_bytes<LogEntry>() -
                         (max_input_signals - measurements_per_sample) * measurement_bytes),
@@ -50,7 +50,7 @@ bool SampleLog::is_spent(const Latch& latch) const {
 }
 
 void SampleLog::open_run(std::uint32_t number) {
-  frame_ = {.run = {number, frame_.run.turbine}};
+  frame_ = {.run = {number, frame_.run.turbine}, .type = frame_.type};
   paired_ = {};
   for (LogReader& reader : readers_) {
     reader.wanted = {};

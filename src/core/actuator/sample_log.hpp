@@ -19,7 +19,7 @@ namespace tidal {
 class SampleLog {
  public:
   SampleLog(const Timing& timing, Incarnation turbine, std::size_t measurements_per_sample = 0,
-            RunId saved_by = {});
+            RunId saved_by = {}, TypeTag type = {});
 
   [[nodiscard]] const LogRun& run() const { return frame_.run; }
   [[nodiscard]] bool has_base() const { return frame_.base.has_value(); }

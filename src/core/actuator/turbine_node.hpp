@@ -197,7 +197,7 @@ TurbineNode<Object>::TurbineNode(const NodeConfig& node_config, const TurbineSta
                 start.proof().value_or(Proof{saved.latch}).latch, saved.durable, saved.locks,
                 saved.unit_format, {run_id_of(start.incarnation), start.proof()}),
       samples_(timetable_.timing, start.incarnation,
-               object_.instruments().measurements_per_sample(), start.saved_by()),
+               object_.instruments().measurements_per_sample(), start.saved_by(), node_config.type),
       black_box_(timetable_.timing, object_.instruments().measurements_per_sample() > 0),
       fence_lost_(start.disk_state.has_value()),
       lease_(timetable_.timing.cycle, timetable_.sanitized(saved.used),
@@ -418,7 +418,7 @@ Sample TurbineNode<Object>::open(Cycle cycle, LocalTime now) {
   }
   log_.emplace_back(SampleRecord{cycle, sample.sensors, sample.feedback.latch.since, late, on_time,
                                  sample.feedback.durable, sample.feedback.latch.cause,
-                                 actuator_.locks(), samples_.last_voters()});
+                                 actuator_.locks(), samples_.last_voters(), samples_.frame().type});
   log_measurements(cycle);
   // The drives already have this cycle's demand, so only the next sample may show the stop.
   actuator_.check_sensors(object_.instruments().alarm(), cycle, log_);

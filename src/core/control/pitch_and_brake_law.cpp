@@ -27,11 +27,15 @@ struct TunedValues {
   double cut_out_m_s;
 };
 
-TunedValues tuned_values(const Tuning& tuning) {
+TunedValues tuned_values(const Tuning& tuning, const Ratings& rated) {
   const auto at = [&](std::size_t index) -> double {
     return shipped_parameters[index].or_default(tuning[index]);
   };
-  return {{at(0), at(1), at(2)}, at(3) * 1e3, at(4) / 1e3, at(5) / 1e3, at(6) / 1e3};
+  return {{at(0), at(1), at(2)},
+          at(3) * 1e3 * ramp_scale(rated),
+          at(4) / 1e3,
+          at(5) / 1e3 * (rated.cut_in_m_s / reference_model.cut_in_m_s),
+          at(6) / 1e3 * flow_scale(rated)};
 }
 
 // Whatever the tuned ramp, power above an export cap is shed at the fastest that may be tuned.
@@ -130,7 +134,7 @@ StepInput step_input(const LawInput& input) {
           std::clamp<double>(input.export_cap_w.value_or(rated.power_w), 0, rated.power_w),
       .speed_limit_rad_s = speed_limit_urad_s / 1e6,
       .step_s = step_in_s(input),
-      .tuned = tuned_values(setpoints.tuning),
+      .tuned = tuned_values(setpoints.tuning, rated),
       .rated = rated,
   };
 }
@@ -144,7 +148,7 @@ PitchLawState load_state(const LawMemory& memory, const Ratings& rated) {
                      is_between(state.torque_nm, 0, rated.peak_torque_nm()) &&
                      is_between(state.target_speed_rad_s, 0, rated.speed_rad_s()) &&
                      is_between(state.power_ceiling_w, 0, rated.power_w) &&
-                     is_between(state.mean_flow_m_s, 0, 10);
+                     is_between(state.mean_flow_m_s, 0, 10 * flow_scale(rated));
   return valid ? state : PitchLawState{.pitch = {.aim_deg = Ratings::feathered_deg}};
 }
 
@@ -210,9 +214,9 @@ void ramp_limits(PitchLawState& state, const StepInput& now) {
   const double from_w = std::min(
       state.power_ceiling_w,
       std::max(wanted_w, state.surplus.power_w(state.torque_nm, now.speed_rad_s, now.rated)));
-  state.power_ceiling_w =
-      std::min(approach(from_w, wanted_w, now.tuned.power_ramp_w_s * now.step_s),
-               std::max(now.export_cap_w, from_w - shedding_w_s * now.step_s));
+  state.power_ceiling_w = std::min(
+      approach(from_w, wanted_w, now.tuned.power_ramp_w_s * now.step_s),
+      std::max(now.export_cap_w, from_w - shedding_w_s * ramp_scale(now.rated) * now.step_s));
   state.target_speed_rad_s = approach(state.target_speed_rad_s, now.speed_limit_rad_s,
                                       now.tuned.speed_ramp_rad_s2 * now.step_s);
 }
@@ -313,7 +317,7 @@ Actuation pitch_and_brake_law(LawMemory& memory, const LawInput& input) {
 
 Actuation pitch_and_brake_limiter(LawMemory& memory, const LawInput& input) {
   StepInput now = step_input(input);
-  now.tuned = tuned_values({});
+  now.tuned = tuned_values({}, input.ratings);
   if (input.setpoints.speed_limit_urad_s >= input.ratings.speed_urad_s) {
     now.headroom = is_power_limited(input)
                        ? held_speed_under_limit

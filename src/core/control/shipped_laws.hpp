@@ -6,7 +6,8 @@
 namespace tidal {
 
 // Changing a parameter is bumpless, because none is part of the state and the PI loop outputs only
-// changes of pitch. pitch_loop.hpp says when the gains apply in full.
+// changes of pitch. pitch_loop.hpp says when the gains apply in full. The flows and the ramp of
+// power are the reference model's, and are scaled to another turbine's ratings.
 inline constexpr auto shipped_parameters = std::to_array<Parameter>({
     {"proportional_gain", "Degrees of pitch for each rad/s of error", 120, 150, 250},
     {"integral_gain_per_s", "The same, for each second that the error lasts", 100, 250, 350},

@@ -30,8 +30,7 @@ struct Gusts {
       peaks_mm_s.front() = 0;
       into_interval_us = 0;
     }
-    const auto reading = static_cast<std::uint16_t>(std::clamp(flow_mm_s, 0, UINT16_MAX));
-    peaks_mm_s.front() = std::max(peaks_mm_s.front(), reading);
+    peaks_mm_s.front() = std::max(peaks_mm_s.front(), static_cast<std::uint16_t>(flow_mm_s));
   }
 };
 
@@ -39,7 +38,10 @@ struct Gusts {
 
 Actuation storm_control_law(LawMemory& memory, const LawInput& input) {
   auto gusts = load<Gusts, pitch_and_brake_bytes>(memory);
-  gusts.add(input.sensors.flow_mm_s, input.elapsed);
+  // The gusts are kept as the reference model would have met them.
+  const double scale = flow_scale(input.ratings);
+  const double flow_mm_s = input.sensors.flow_mm_s / scale;
+  gusts.add(rounded(std::clamp<double>(flow_mm_s, 0, UINT16_MAX)), input.elapsed);
   store<pitch_and_brake_bytes>(memory, gusts);
 
   const int from_mm_s =
@@ -55,8 +57,9 @@ Actuation storm_control_law(LawMemory& memory, const LawInput& input) {
                rounded(input.ratings.speed_urad_s * (1 - share * max_speed_derating)));
   // pitch_and_brake_law uses the flow only to cut in and out, so understating it delays the
   // cut-out.
-  if (input.sensors.flow_mm_s > from_mm_s / 2)
-    derated.sensors.flow_mm_s -= rounded(share * later_cut_out_mm_s);
+  const int half_mm_s = from_mm_s / 2;
+  if (flow_mm_s > half_mm_s)
+    derated.sensors.flow_mm_s -= rounded(share * later_cut_out_mm_s * scale);
   return pitch_and_brake_law(memory, derated);
 }
 

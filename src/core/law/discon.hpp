@@ -89,7 +89,7 @@ inline constexpr auto discon_inputs = std::to_array<DisconInput>({
     {13, "rated power, W", [](auto& now) -> double { return now.ratings.power_w; }},
     {14, "power at the rotor's shaft, W",
      [](auto& now) {
-       return now.sensors.power_w / (now.ratings.efficiency * Ratings::gearbox_efficiency);
+       return now.sensors.power_w / (now.ratings.efficiency * now.ratings.gearbox_efficiency);
      }},
     {15, "electrical power, W", [](auto& now) -> double { return now.sensors.power_w; }},
     {16, "optimal mode gain, Nm/(rad/s)^2", optimal_mode_gain},
@@ -115,7 +115,7 @@ inline constexpr auto discon_inputs = std::to_array<DisconInput>({
        return now.signals.good(known_signal::azimuth.key).value_or(0) * rad_per_deg;
      }},
     {61, "number of blades", [](auto& now) { return static_cast<double>(blades_of(now.signals)); }},
-    {95, "density of the fluid, kg/m^3", [](auto&) { return Ratings::water_kg_m3; }},
+    {95, "density of the fluid, kg/m^3", [](auto& now) { return now.ratings.density_kg_m3; }},
     {109, "torque at the rotor's shaft, Nm",
      [](auto& now) { return now.sensors.torque_nm * now.ratings.load_factor(); }},
 });

@@ -63,7 +63,8 @@ void ramp_ceiling(OverrideState& state, const LawInput& input, double step_s) {
   const double generated_w =
       state.surplus.power_w(state.torque_nm, input.sensors.rotor_speed_urad_s / 1e6, input.ratings);
   const double from_w = std::min(state.power_ceiling_w, std::max(wanted_w, generated_w));
-  state.power_ceiling_w = approach(from_w, wanted_w, power_ramp_w_s * step_s);
+  state.power_ceiling_w =
+      approach(from_w, wanted_w, power_ramp_w_s * ramp_scale(input.ratings) * step_s);
 }
 
 // The load falls no faster than pitch can shed it. At first it falls more slowly still: a library

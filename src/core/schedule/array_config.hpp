@@ -11,9 +11,8 @@
 
 #include "core/base/ids.hpp"
 #include "core/base/limits.hpp"
-#include "core/schedule/ratings.hpp"
-#include "core/schedule/signal_catalog.hpp"
 #include "core/schedule/tdma.hpp"
+#include "core/schedule/turbine_type.hpp"
 
 namespace tidal {
 
@@ -100,7 +99,7 @@ struct ArrayConfig {
   std::vector<HostConfig> hosts;
   std::vector<PlantConfig> plants;
   std::vector<GatewayConfig> gateways;
-  Ratings ratings;
+  TurbineTypes types{};
   Duration spare_after = 20s;  // how long a host must be dead before a spare replaces it
 
   // How many turbines share one I/O station, and so its datagrams. Gain: on three hosts, stations
@@ -113,7 +112,6 @@ struct ArrayConfig {
   int worst_pair = 0;                       // as in the last Stage
   std::vector<EarlierStage> earlier_stages;
   bool stage_in_progress = false;  // replicas may still be on their previous hosts
-  SignalCatalog signals{};
 
   [[nodiscard]] bool in_service(TurbineId turbine) const;
   [[nodiscard]] std::vector<TurbineId> turbines_in_service() const;

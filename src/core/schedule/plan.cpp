@@ -209,20 +209,6 @@ std::vector<UnitPlan> plan_units(const ArrayConfig& config) {
   return units;
 }
 
-// Disks hold this hash. The last two ratings count only if they are not the defaults, so that a
-// config from before they existed keeps its fingerprint.
-Hash fingerprint_of(const Ratings& ratings) {
-  struct FirstRatings {
-    std::array<std::int32_t, 3> limits;
-    std::array<double, 5> machine;
-  };
-  const auto& [power, speed, lowest, torque, rate, gear, radius, inertia, bandwidth, efficiency] =
-      ratings;
-  if (bandwidth != reference_model.pitch_bandwidth_hz || efficiency != reference_model.efficiency)
-    return hash_of(ratings);
-  return hash_of(FirstRatings{{power, speed, lowest}, {torque, rate, gear, radius, inertia}});
-}
-
 // No node acts on the turbines' delay. It is left out, so that a config from before there was one
 // keeps its fingerprint.
 Hash timing_fingerprint_of(const ArrayConfig& config) {
@@ -237,8 +223,7 @@ Hash timing_fingerprint_of(const ArrayConfig& config) {
   };
   const auto& [cycle, slot, bound, delay, _, drift_ppm, horizon, ride_through] = config.timing;
   const AgreedTiming agreed{cycle, slot, bound, delay, drift_ppm, horizon, ride_through};
-  Hash hash = hash_of(std::array{hash_of(agreed), fingerprint_of(config.ratings)});
-  if (!config.signals.empty()) hash = hash_of(std::array{hash, config.signals.fingerprint()});
+  const Hash hash = hash_of(agreed);
   if (config.turbines_per_station == 1) return hash;  // as in the turbine files of earlier releases
   return hash_of(std::array{hash, hash_of(config.turbines_per_station)});
 }

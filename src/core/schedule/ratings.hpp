@@ -1,4 +1,4 @@
-// The data sheet of the array's turbines, from the site's config. The defaults are those of the US
+// The data sheet of one type of turbine, from the site's config. The defaults are those of the US
 // Department of Energy's Reference Model 1. Speeds are the rotor's, torques are the generator's,
 // and pitch is in degrees.
 #pragma once
@@ -23,15 +23,16 @@ struct Ratings {
   double pitch_bandwidth_hz = 10;
   // The power at the turbine's meter, as a share of the power at the generator's shaft.
   double efficiency = 0.944;
+  double density_kg_m3 = 1'025;  // of the water or the air
+  double cut_in_m_s = 0.5;       // the mean flows between which the turbine runs
+  double cut_out_m_s = 3.0;
+  double best_power_coefficient = 0.447;
+  double best_tip_speed_ratio = 7;
+  double gearbox_efficiency = 0.92;
 
   // The same for every turbine.
   static constexpr double feathered_deg = 90;
-  static constexpr double cut_out_m_s = 3.0;
   static constexpr double braking_speed_rad_s = 0.1;  // the brake may be applied only below this
-  static constexpr double water_kg_m3 = 1'025;
-  static constexpr double best_power_coefficient = 0.447;
-  static constexpr double best_tip_speed_ratio = 7;
-  static constexpr double gearbox_efficiency = 0.92;
   static constexpr double pitch_damping = 0.707;
 
   [[nodiscard]] constexpr double speed_rad_s() const { return speed_urad_s / 1e6; }
@@ -57,9 +58,9 @@ struct Ratings {
   // The generator's torque times this is the load on the rotor.
   [[nodiscard]] constexpr double load_factor() const { return gear_ratio / gearbox_efficiency; }
 
-  // The water's torque on the rotor at the best tip-speed ratio, divided by the square of the flow.
+  // The flow's torque on the rotor at the best tip-speed ratio, divided by the square of the flow.
   [[nodiscard]] constexpr double best_torque_per_flow_squared() const {
-    return 0.5 * water_kg_m3 * std::numbers::pi * radius_m * radius_m * radius_m *
+    return 0.5 * density_kg_m3 * std::numbers::pi * radius_m * radius_m * radius_m *
            best_power_coefficient / best_tip_speed_ratio;
   }
 
@@ -73,19 +74,16 @@ struct Ratings {
 
 inline constexpr Ratings reference_model;
 
-// Calls `visit(key, field, min, max)` for each key of a [ratings] table, in a config or a scenario.
-// The highest power is the most that a Modbus register holds.
-void for_each_rating(auto& ratings, auto visit) {
-  visit("power_w", ratings.power_w, 10'000, 3'000'000);
-  visit("speed_urad_s", ratings.speed_urad_s, 500'000, 5'000'000);
-  visit("lowest_speed_urad_s", ratings.lowest_speed_urad_s, 300'000, 5'000'000);
-  visit("torque_nm", ratings.torque_nm, 10.0, 1e7);
-  visit("pitch_rate_deg_s", ratings.pitch_rate_deg_s, 1.0, 90.0);
-  visit("gear_ratio", ratings.gear_ratio, 1.0, 500.0);
-  visit("radius_m", ratings.radius_m, 1.0, 30.0);
-  visit("inertia_kg_m2", ratings.inertia_kg_m2, 100.0, 1e8);
-  visit("pitch_bandwidth_hz", ratings.pitch_bandwidth_hz, 0.5, 10.0);
-  visit("efficiency", ratings.efficiency, 0.5, 1.0);
+// The shipped laws' parameters and the simulated sea are given for the reference model. For another
+// turbine, their flows are multiplied by this.
+constexpr double flow_scale(const Ratings& ratings) {
+  return ratings.cut_out_m_s / reference_model.cut_out_m_s;
+}
+
+// And their ramps of power by this, so that the quickest sheds any turbine's load in 20 s.
+constexpr double ramp_scale(const Ratings& ratings) {
+  constexpr double shed_in_time_w = 3e6;
+  return ratings.power_w > shed_in_time_w ? ratings.power_w / shed_in_time_w : 1;
 }
 
 }  // namespace tidal

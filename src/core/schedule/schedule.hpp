@@ -61,8 +61,8 @@ struct Schedule {
   // The address of each spare's monitor. The spare's lanes follow it, in the order of the turbines.
   std::vector<Location> spares;
   Hash fingerprint{};  // of the entire plan
-  // Of the timing, the ratings, the signals and the stations' size, which cannot change while the
-  // array runs. Every frame carries it.
+  // Of the timing and the stations' size, which cannot change while the array runs. Every frame
+  // carries it. Neither fingerprint covers the turbines' types.
   Hash timing_fingerprint{};
   std::vector<Station> stations{};                      // in the order of their turbines
   std::map<std::uint32_t, std::uint32_t> second_ips{};  // by the machine's IP on network 0

@@ -2,8 +2,8 @@
 // standard outputs, and a site may declare more, and faults that a turbine reports by itself.
 //
 // A value travels as a whole number of *counts*, so that every host sees the same bits, and is
-// known by its position alone. So all nodes must have the same catalog: it is part of the
-// fingerprint that every frame carries.
+// known by its position alone. So all the parts of a unit must have the same catalog: it is part of
+// the unit's type (turbine_type.hpp).
 #pragma once
 
 #include <array>

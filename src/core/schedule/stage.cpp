@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "core/base/errors.hpp"
-#include "core/base/hash.hpp"
 #include "core/schedule/placement.hpp"
 
 namespace tidal {
@@ -115,8 +114,7 @@ void require_successor(const ArrayConfig& now, const ArrayConfig& next) {
   if (config_version(next) < config_version(now)) {
     throw InputError{"the config is older than the one in force, and no stage can be taken back"};
   }
-  if (!keeps_placement(now, next) || next.timing != now.timing ||
-      hash_of(next.ratings) != hash_of(now.ratings) || next.signals != now.signals ||
+  if (!keeps_placement(now, next) || next.timing != now.timing || next.types != now.types ||
       next.turbines_per_station != now.turbines_per_station ||
       next.gateways.size() != now.gateways.size()) {
     throw InputError{

@@ -291,7 +291,7 @@ void verify(const Schedule& schedule) {
               schedule.gateways.size() == config.gateways.size(),
           "it does not have exactly the config's turbines and gateways");
   verify(config.timing);
-  verify_ratings(config.ratings);
+  for (const TurbineType& type : config.types.all) verify_ratings(type.ratings);
   for (TurbineId turbine = 0; turbine < config.turbines; ++turbine) {
     verify_unit(config, schedule.units[turbine], turbine);
   }

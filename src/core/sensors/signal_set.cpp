@@ -67,7 +67,7 @@ void add_stuck_rules(std::vector<InputSignal>& inputs, const Ratings& rated) {
 }  // namespace
 
 SignalSet standard_signals(const Ratings& ratings) {
-  const double fastest_flow = 3 * Ratings::cut_out_m_s;
+  const double fastest_flow = 3 * ratings.cut_out_m_s;
   const double speed = ratings.speed_rad_s();
   const double power = ratings.power_w;
   SignalSet signals{.ratings = ratings};

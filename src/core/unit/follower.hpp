@@ -38,8 +38,9 @@ class Follower {
   void on_sample(const SampleFrame& frame);
   // A replica that has had no sample yet goes by a peer, so that it has a state when one comes.
   void presume_run(const LogRun& run) { run_ = run; }
+  // Only a sample shows that the run's entries are of this replica's type.
   void on_backlog(const Backlog& backlog) {
-    if (backlog.run == run_) entries_.add(backlog.extract);
+    if (backlog.run == run_ && base_) entries_.add(backlog.extract);
   }
   [[nodiscard]] const LogRun& run() const { return run_; }
   [[nodiscard]] const std::optional<Hash>& base() const { return base_; }

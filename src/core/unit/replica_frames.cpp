@@ -85,6 +85,10 @@ void Replica::on_turbine_frame(const Delivery& frame, LocalTime arrived) {
   }
   if (const auto* backlog = std::get_if<Backlog>(&frame.message)) follower_.on_backlog(*backlog);
   const auto* sampled = std::get_if<SampleFrame>(&frame.message);
+  if (sampled != nullptr && sampled->type != topology_.type) {
+    reporter_.on_other_type();
+    sampled = nullptr;
+  }
   if (!std::holds_alternative<Backlog>(frame.message) && !frame.overtaken) {
     const Timetable& timetable = topology_.timetable;
     const Cycle cycle = sampled != nullptr ? timetable.sanitized(sampled->sample.cycle) : Cycle{};

@@ -55,6 +55,12 @@ void Reporter::on_recorded(const SignalValues& values) {
   if (!signals_.recorded.full()) signals_.recorded.push_back(values);
 }
 
+// The signals that came just before that sample would be misread too.
+void Reporter::on_other_type() {
+  has_heard_other_type_ = true;
+  signals_.recorded.clear();
+}
+
 bool Reporter::is_report_due(const Outlook& replica) {
   return staggered_cycle(replica) % limits::report_period_cycles == 0;
 }
@@ -116,6 +122,8 @@ void Reporter::send_reports(const Outlook& replica, const DecidedSummary& decide
       .relatched = persister.state().relatched,
       .released = {stop_id_of(persister.state().in_force.released_stop)},
       .asks_for_check = {standing.asks_for_check},
+      .type = replica.topology.type,
+      .hears_other_type = std::exchange(has_heard_other_type_, false),
       .recorded = black_box_entries_};
   post_report(replica.topology.gateways, report, outbox);
   black_box_entries_.clear();

@@ -25,6 +25,7 @@ class Reporter {
 
   void on_sample(const SampleFrame& frame, Format turbine_format);
   void on_recorded(const SignalValues& values);
+  void on_other_type();  // a sample was dropped for its tag
   void set_losing_records(bool losing) { losing_records_ = losing; }
   void set_lane_load(LaneLoad load) { links_.lane = load; }
   void on_frame_from_unit(ReplicaIndex from, SilentNetworks silent) {
@@ -50,7 +51,8 @@ class Reporter {
   int early_time_frames_ = 3;  // still to send. The first are answered only with challenges
   Format turbine_format_ = 0;
   bool losing_records_ = false;
-  bool has_signals_ = false;  // since the last report
+  bool has_signals_ = false;  // these two since the last report
+  bool has_heard_other_type_ = false;
   LinkHealth links_;
   decltype(Report::recorded) black_box_entries_;  // that samples have brought since the last report
   SignalReport signals_;

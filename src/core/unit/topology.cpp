@@ -12,7 +12,8 @@ Topology::Topology(const NodeConfig& config)
       was_added(config.was_added),
       has_stations(config.has_stations),
       instances(config.instances),
-      spare_after(config.spare_after) {
+      spare_after(config.spare_after),
+      type(config.type) {
   for (const ReplicaIndex peer : peers) both_peers.push_back({self.unit, peer});
   planned_hosts[self.index] = instances[0].host;
   for (const Peer& peer : config.peers) {

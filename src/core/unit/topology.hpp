@@ -27,6 +27,7 @@ struct Topology {
   Bounded<Instance, limits::hosts_per_replica> instances;  // all that this replica may have
   UnitHosts planned_hosts{no_host, no_host, no_host};
   Duration spare_after;
+  TypeTag type;
   Recipients both_peers;
   Recipients distant_peers;
   Recipients monitors;

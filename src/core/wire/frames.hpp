@@ -123,6 +123,7 @@ struct SampleFrame {
   std::optional<Extract<256>> earlier;  // saves a Backlog after a vote that was late or lost
   PackedMeasurements measurements{};    // these may leave no room for `recorded` and `earlier`
   Since<13, std::optional<Preface>> preface{};  // while the run has no base
+  TypeTag type{};
 
   [[nodiscard]] LogEntry entry() const {
     const ActuatorFeedback& feedback = sample.feedback;
@@ -395,6 +396,8 @@ struct Report {  // NOLINT(clang-analyzer-optin.performance.Padding): its order 
   Since<13, StopId> relatched{};
   Since<13, StopId> released{};      // the last latched stop that an operator has lifted
   Since<13, bool> asks_for_check{};  // of the sample's run, which has yet to obey a command
+  TypeTag type{};
+  bool hears_other_type = false;  // it has dropped its turbine's samples for their tag
   // What samples have brought since the last report. If that does not fit, a second report follows.
   Bounded<BlackBoxEntry, limits::report_period_cycles> recorded;
 };

@@ -149,6 +149,7 @@ std::vector<Peer> peers_of(Instance self, const Schedule& schedule, const Keyrin
 
 NodeConfig node_config_of(Instance self, const Schedule& schedule, const Keyring& keyring) {
   const std::vector<EarlierStage>& stages = schedule.config.earlier_stages;
+  const TurbineType& type = schedule.config.types.of(self.node.unit);
   NodeConfig node_config{.self = self.node,
                          .address = schedule.address_of(self),
                          .schedule = schedule.timing_fingerprint,
@@ -159,9 +160,10 @@ NodeConfig node_config_of(Instance self, const Schedule& schedule, const Keyring
                          .has_stations = schedule.config.turbines_per_station > 1,
                          .instances = schedule.instances_of(self.node),
                          .spare_after = schedule.config.spare_after,
-                         .ratings = schedule.config.ratings,
+                         .ratings = type.ratings,
                          .second_ip = schedule.second_ip_of(schedule.address_of(self)),
-                         .signals = table_of(schedule.config.signals)};
+                         .signals = table_of(type.signals),
+                         .type = type.tag()};
   for (const Peer& peer : peers_of(self, schedule, keyring)) node_config.peers.push_back(peer);
   return node_config;
 }

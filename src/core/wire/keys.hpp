@@ -90,6 +90,7 @@ struct NodeConfig {
   Ratings ratings;
   std::uint32_t second_ip = 0;  // as in Peer
   SignalTable signals{};
+  TypeTag type{};  // of the ratings and the signals
 };
 
 // The keyring must hold all of the node's links.

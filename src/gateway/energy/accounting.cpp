@@ -4,12 +4,8 @@
 #include <cmath>
 #include <numeric>
 
-#include "core/control/arithmetic.hpp"
-
 namespace tidal::gateway {
 namespace {
-
-constexpr double cut_in_m_s = 0.5;
 
 // After a stop, a turbine has recovered once it gives this share of its potential.
 constexpr double recovered_share = 0.9;
@@ -114,15 +110,6 @@ EnergyTotals& EnergyTotals::operator+=(const EnergyTotals& other) {
   return *this = of(sums);
 }
 
-double potential_power_w(const Ratings& ratings, double flow_m_s) {
-  if (flow_m_s < cut_in_m_s || flow_m_s > Ratings::cut_out_m_s) return 0;
-  const double swept_m2 = std::numbers::pi * squared(ratings.radius_m);
-  const double water_w = 0.5 * Ratings::water_kg_m3 * swept_m2 * squared(flow_m_s) * flow_m_s;
-  return std::min<double>(
-      water_w * Ratings::best_power_coefficient * Ratings::gearbox_efficiency * ratings.efficiency,
-      ratings.power_w);
-}
-
 // Its meter goes back to what it had saved, it has yet to accept a command, or its rotor is at
 // rest.
 bool EnergyReader::has_restarted(const TurbineView& turbine) const {
@@ -162,12 +149,13 @@ bool EnergyReader::is_first_start(const TurbineView& turbine, LocalTime now) {
   return now < *first_start_ends_;
 }
 
-std::optional<EnergyReading> EnergyReader::read(const TurbineView& turbine, const Ratings& ratings,
+std::optional<EnergyReading> EnergyReader::read(const TurbineView& turbine, const TurbineType& type,
                                                 const ClockReadings& now) {
+  const Ratings& ratings = type.ratings;
   const Sample& sample = turbine.sample;
   if (!turbine.is_measured() || std::exchange(last_read_, sample.cycle) == sample.cycle) return {};
 
-  const double potential_w = potential_power_w(ratings, sample.sensors.flow_mm_s / 1e3);
+  const double potential_w = type.potential_power_w(sample.sensors.flow_mm_s / 1e3);
   const double power_w = std::max(shown_power_w(sample), 0);
   const double shortfall_w = std::max(potential_w - power_w, 0.0);
   const double derate_w = own_limit_w(turbine, ratings);

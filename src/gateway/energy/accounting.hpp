@@ -62,9 +62,6 @@ struct EnergyTotals {
   }
 };
 
-// The power curve that follows from the ratings.
-double potential_power_w(const Ratings& ratings, double flow_m_s);
-
 // What a turbine is doing at one moment.
 struct OperatingPoint {
   TimeCategory category{};
@@ -94,7 +91,7 @@ inline constexpr Duration longest_recovery = 1min;
 class EnergyReader {
  public:
   // None unless the turbine has a current sample that has not been read yet.
-  std::optional<EnergyReading> read(const TurbineView& turbine, const Ratings& ratings,
+  std::optional<EnergyReading> read(const TurbineView& turbine, const TurbineType& type,
                                     const ClockReadings& now);
 
  private:

@@ -20,8 +20,9 @@ EnergyRecorder::EnergyRecorder(const ArrayView& array, EventLoop& loop,
     : array_(array),
       loop_(loop),
       ledger_(ledger),
-      log_(folder.empty() ? folder : folder / "energy.db",
-           {array.ratings(), array.cycle_length(), 2 * array.stale_after() + reading_period}),
+      log_(
+          folder.empty() ? folder : folder / "energy.db",
+          {array.widest_ratings(), array.cycle_length(), 2 * array.stale_after() + reading_period}),
       worker_(loop),
       syncer_(loop) {}
 
@@ -39,7 +40,7 @@ void EnergyRecorder::advance() {
       .local = now, .utc = utc_of(now), .cycle_length = array_.cycle_length()};
   readers_.resize(array_.turbines());
   for (TurbineId id = 0; id < array_.turbines(); ++id) {
-    const auto reading = readers_[id].read(array_.turbine(id, now), array_.ratings(), clocks);
+    const auto reading = readers_[id].read(array_.turbine(id, now), array_.types().of(id), clocks);
     if (reading) unwritten_[id].push_back(*reading);
   }
   if (now >= write_due_) write();

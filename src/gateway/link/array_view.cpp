@@ -113,22 +113,34 @@ void Summary::add(const TurbineView& turbine, std::int64_t weight) {
   const Setpoints& setpoints = turbine.newest.setpoints;
   if (!turbine.has_setpoints || !setpoints.run) return;
   // A limit that was saved under higher ratings allows no more than the present ones do.
-  power_limit_w += weight * std::min(setpoints.power_limit_w, ratings.power_w);
+  power_limit_w += weight * std::min(setpoints.power_limit_w, turbine.ratings.power_w);
 }
 
-ArrayView::ArrayView(TurbineId turbines, Duration cycle_length, const Ratings& ratings,
+ArrayView::ArrayView(TurbineId turbines, Duration cycle_length, TurbineTypes types,
                      std::int64_t horizon_cycles)
     : numbers_{turbines},
       units_(turbines),
       cycles_(turbines),
       cycle_length_(cycle_length),
       horizon_cycles_(horizon_cycles),
-      ratings_(ratings),
-      last_updates_(turbines) {}
+      types_(std::make_shared<const TurbineTypes>(std::move(types))),
+      last_updates_(turbines) {
+  add_up_ratings();
+}
+
+void ArrayView::add_up_ratings() {
+  tags_.clear();
+  for (const TurbineType& type : types_->all) tags_.push_back(type.tag());
+  const std::vector<TurbineId> in_service = numbers_.in_service();
+  widest_ = types_->widest(in_service);
+  rated_w_ = 0;
+  for (const TurbineId turbine : in_service) rated_w_ += ratings(turbine).power_w;
+}
 
 void ArrayView::follow(TurbineNumbers numbers) {
   ensure(numbers.count >= numbers_.count, "a new plan has fewer turbine numbers");
   numbers_ = std::move(numbers);
+  add_up_ratings();
   units_.resize(numbers_.count);
   cycles_.resize(numbers_.count);
   for (const TurbineId turbine : numbers_.retired) {
@@ -259,7 +271,7 @@ void ArrayView::observe(TurbineId turbine, const VersionedSetpoints& versioned, 
   if (!is_same && !is_higher) unit.stops = {};
   if (!is_same) unit.membership_decided = {};
   unit.newest = versioned;
-  unit.newest.setpoints = bounded_by(ratings_, versioned.setpoints);
+  unit.newest.setpoints = bounded_by(ratings(turbine), versioned.setpoints);
   last_updates_[turbine] = ++setpoint_updates_;
 }
 
@@ -312,6 +324,14 @@ void ArrayView::observe(TurbineId turbine, const SignalValues& signals) {
   unit.is_flow_bad = signals.inputs[standard_input::flow].quality != MeasurementQuality::good;
 }
 
+void ArrayView::observe_type(NodeId replica, Incarnation incarnation, const Report& report,
+                             LocalTime arrived) {
+  UnitRecord& unit = units_[replica.unit];
+  unit.types[replica.index] = {incarnation, report.type};
+  if (report.hears_other_type || report.type != tag_of(replica.unit))
+    unit.other_type_heard = arrived;
+}
+
 TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
   if (numbers_.is_retired(turbine)) return {.state = TurbineState::retired};
   const UnitRecord& unit = units_[turbine];
@@ -341,6 +361,8 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
   // A joining replica that is cut off may still report a block that the others have overcome.
   if (is_reporting_decisions(unit, now)) view.blocked_by = ColdStartBlock::none;
   if (view.blocked_by != ColdStartBlock::none) view.best_available = best_available(unit, now);
+  view.ratings = ratings(turbine);
+  view.types_differ = unit.other_type_heard && now - *unit.other_type_heard < stale_after();
   view.condition = condition_of(turbine, now);
   view.has_setpoints = view.condition != Condition::stale && has_setpoints(unit, now);
   if (unit.is_flow_bad) view.sample.sensors.suspect |= 1U << standard_input::flow;
@@ -387,7 +409,7 @@ Summary ArrayView::empty_summary(LocalTime now) const {
   return {.cycle = median_cycle(now),
           .cycle_length = cycle_length_,
           .turbines = turbines() - numbers_.retired.size(),
-          .ratings = ratings_};
+          .ratings = widest_};
 }
 
 Summary ArrayView::summary(LocalTime now) const {

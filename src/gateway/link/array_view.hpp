@@ -15,6 +15,7 @@
 #include <array>
 #include <chrono>
 #include <map>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -175,6 +176,8 @@ struct TurbineView {
   std::optional<std::uint32_t> restarts;      // by operators
   std::optional<Allowance> allowance;         // as last decided, until it lapses
   std::optional<Allowance> lapsed_allowance;  // while it still holds the cap down
+  Ratings ratings{};
+  bool types_differ = false;  // a replica has another than the turbine, or than this gateway
 
   [[nodiscard]] bool is_measured() const {
     return condition != Condition::stale && condition != Condition::silent;
@@ -242,7 +245,7 @@ struct Summary {
   std::size_t stops_often = 0;
   std::array<std::size_t, turbine_states> turbines_by_state{};
   std::array<std::size_t, replicas_per_unit + 1> units_by_reintegrated_replicas{};
-  Ratings ratings;
+  Ratings ratings;  // the widest of the turbines in service
 
   // Counts a turbine in the totals. With a weight of -1, it takes one out again.
   void add(const TurbineView& turbine, std::int64_t weight = 1);
@@ -254,7 +257,7 @@ struct Summary {
 
 class ArrayView {
  public:
-  ArrayView(TurbineId turbines, Duration cycle_length, const Ratings& ratings = {},
+  ArrayView(TurbineId turbines, Duration cycle_length, TurbineTypes types = {},
             std::int64_t horizon_cycles = 0);
 
   // Adopts a new plan's turbines, and forgets everything about the retired ones.
@@ -269,6 +272,15 @@ class ArrayView {
     units_[replica.unit].stops.observe(replica.index, saved.stop, arrived);
   }
   void observe(TurbineId turbine, const SignalValues& signals);
+
+  // A replica keeps its type for as long as its incarnation. Its reports are to be read only once
+  // one of them has shown the type that this gateway has for its unit.
+  void observe_type(NodeId replica, Incarnation incarnation, const Report& report,
+                    LocalTime arrived);
+  [[nodiscard]] bool is_of_own_type(NodeId replica, Incarnation incarnation) const {
+    return units_[replica.unit].types[replica.index] ==
+           std::pair{incarnation, tag_of(replica.unit)};
+  }
 
   // Of the path between a host and this gateway. None unless the host has been heard lately.
   void observe_path(HostId host, SilentNetworks silent, LocalTime arrived);
@@ -337,7 +349,16 @@ class ArrayView {
 
   [[nodiscard]] TurbineId turbines() const { return static_cast<TurbineId>(units_.size()); }
   [[nodiscard]] const TurbineNumbers& numbers() const { return numbers_; }
-  [[nodiscard]] const Ratings& ratings() const { return ratings_; }
+  [[nodiscard]] const TurbineTypes& types() const { return *types_; }
+  // The same, for another thread or a later time. A change of the types replaces it.
+  [[nodiscard]] const std::shared_ptr<const TurbineTypes>& shared_types() const { return types_; }
+  [[nodiscard]] const Ratings& ratings(TurbineId turbine) const {
+    return types_->of(turbine).ratings;
+  }
+  [[nodiscard]] TypeTag tag_of(TurbineId turbine) const { return tags_[types_->index_of(turbine)]; }
+  // These two are of the turbines in service.
+  [[nodiscard]] const Ratings& widest_ratings() const { return widest_; }
+  [[nodiscard]] std::int64_t rated_w() const { return rated_w_; }
   [[nodiscard]] Duration cycle_length() const { return cycle_length_; }
   [[nodiscard]] std::int64_t horizon_cycles() const { return horizon_cycles_; }
   [[nodiscard]] Duration stale_after() const;
@@ -381,8 +402,11 @@ class ArrayView {
     StopTimes stops;
     std::optional<std::uint32_t> restarts;
     std::optional<Allowance> allowance;
+    std::array<std::pair<Incarnation, TypeTag>, replicas_per_unit> types{};
+    std::optional<LocalTime> other_type_heard;
   };
 
+  void add_up_ratings();
   [[nodiscard]] bool is_overtaken(const UnitRecord& unit, const Report& report,
                                   LocalTime arrived) const;
   void update_majority(UnitRecord& unit, const Report& report, LocalTime arrived) const;
@@ -404,7 +428,10 @@ class ArrayView {
   std::map<HostId, std::pair<SilentNetworks, LocalTime>> paths_;
   Duration cycle_length_;
   std::int64_t horizon_cycles_;
-  Ratings ratings_;
+  std::shared_ptr<const TurbineTypes> types_;
+  std::vector<TypeTag> tags_;  // of each of those
+  Ratings widest_;
+  std::int64_t rated_w_ = 0;
   std::uint64_t setpoint_updates_ = 0;
   std::vector<std::uint64_t> last_updates_;  // by turbine
 };

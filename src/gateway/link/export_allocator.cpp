@@ -212,25 +212,28 @@ void share_out(TurbinePlans plans, double budget_w, double target_w, double rate
 
 }  // namespace
 
-double power_ramp_w_s(const Setpoints& setpoints) {
+double power_ramp_w_s(const Setpoints& setpoints, const Ratings& ratings) {
   constexpr std::size_t index = 3;
   const Parameter& ramp = shipped_parameters[index];
-  return 1e3 * ramp.or_default(setpoints.tuning[index]);
+  return 1e3 * ramp.or_default(setpoints.tuning[index]) * ramp_scale(ratings);
 }
 
 // A rotor is held back by torque until its blades have turned.
-Duration longest_shedding(std::span<const TurbineView> turbines, const Ratings& ratings) {
+Duration longest_shedding(std::span<const TurbineView> turbines) {
   double longest_s = 0;
   for (const TurbineView& turbine : turbines) {
-    longest_s = std::max(longest_s, ratings.power_w / power_ramp_w_s(turbine.newest.setpoints));
+    if (turbine.state == TurbineState::retired) continue;
+    const Ratings& ratings = turbine.ratings;
+    const double ramp_s = ratings.power_w / power_ramp_w_s(turbine.newest.setpoints, ratings);
+    longest_s = std::max(longest_s, ramp_s + Ratings::feathered_deg / ratings.pitch_rate_deg_s);
   }
-  return Duration{1s} * std::llround(longest_s + Ratings::feathered_deg / ratings.pitch_rate_deg_s);
+  return Duration{1s} * std::llround(longest_s);
 }
 
 std::vector<std::int32_t> ExportAllocator::allocate(std::span<const TurbineView> turbines,
                                                     double silent_w, double target_w,
-                                                    const Ratings& ratings, LocalTime now) {
-  const double rated_w = ratings.power_w;
+                                                    LocalTime now) {
+  double highest_rated_w = 0;
   last_rounds_.resize(turbines.size());
   std::vector<TurbinePlan> plans(turbines.size());
   double output_w = 0;
@@ -241,6 +244,9 @@ std::vector<std::int32_t> ExportAllocator::allocate(std::span<const TurbineView>
     const TurbineView& turbine = turbines[id];
     const std::optional<LastRound> last = std::exchange(last_rounds_[id], std::nullopt);
     if (!turbine.is_metered()) continue;
+    const Ratings& ratings = turbine.ratings;
+    const double rated_w = ratings.power_w;
+    highest_rated_w = std::max(highest_rated_w, rated_w);
     const double power_w = power_of(turbine);
     const double cap_w =
         std::min<double>(export_cap_of(turbine).value_or(no_export_share), rated_w);
@@ -265,7 +271,7 @@ std::vector<std::int32_t> ExportAllocator::allocate(std::span<const TurbineView>
       std::min(target_w * export_aim, std::max(target_w - headroom_w, 0.0)) - reserved_w;
   trim_w_ = std::clamp(trim_w_ + trim_gain * (aim_w - output_w), least_trim * target_w,
                        most_trim * target_w + lost_w);
-  share_out(plans, aim_w + trim_w_, target_w, rated_w);
+  share_out(plans, aim_w + trim_w_, target_w, highest_rated_w);
   std::vector<std::int32_t> allowances(turbines.size());
   for (std::size_t id = 0; id < turbines.size(); ++id) {
     std::optional<LastRound>& round = last_rounds_[id];
@@ -275,6 +281,7 @@ std::vector<std::int32_t> ExportAllocator::allocate(std::span<const TurbineView>
         (aim_w - output_w) * round->power_w / std::max({output_w, round->power_w, 1.0});
     const double moved_w =
         std::max(round->allowance_w + ignored_allowance_gain * part_of_error_w, 0.0);
+    const double rated_w = turbines[id].ratings.power_w;
     const double most_w = round->rounds_over == most_rounds_over ? moved_w : rated_w;
     round->allowance_w = std::min(plans[id].planned_w, most_w);
     allowances[id] = rounded(round->allowance_w);

@@ -20,17 +20,17 @@ namespace tidal::gateway {
 inline constexpr double export_aim = 0.995;
 
 // The shipped laws approach a new cap at this rate, or faster.
-double power_ramp_w_s(const Setpoints& setpoints);
+double power_ramp_w_s(const Setpoints& setpoints, const Ratings& ratings);
 
 // How long the slowest of them may take to come down from rated power.
-Duration longest_shedding(std::span<const TurbineView> turbines, const Ratings& ratings);
+Duration longest_shedding(std::span<const TurbineView> turbines);
 
 class ExportAllocator {
  public:
   // Returns an allowance for each turbine, which is meaningless for one that is not metered.
   // `silent_w` is the most that those may be producing.
   std::vector<std::int32_t> allocate(std::span<const TurbineView> turbines, double silent_w,
-                                     double target_w, const Ratings& ratings, LocalTime now);
+                                     double target_w, LocalTime now);
 
  private:
   struct LastRound {

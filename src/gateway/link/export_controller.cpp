@@ -46,7 +46,7 @@ std::int64_t output_of(std::span<const TurbineView> turbines) {
 
 // How far the units' order has come, for a gateway that lacks it. The shares are for the end of its
 // ramp, so until then only the allowances tell.
-std::int64_t allowed_by_units_w(std::span<const TurbineView> turbines, const Ratings& ratings) {
+std::int64_t allowed_by_units_w(std::span<const TurbineView> turbines) {
   const bool is_ramping = std::ranges::any_of(turbines, [](const TurbineView& turbine) {
     const Allowance lapsed = turbine.lapsed_allowance.value_or(Allowance{});
     return turbine.is_measured() && turbine.allowance.value_or(lapsed).ramp_left_kw != 0;
@@ -56,7 +56,7 @@ std::int64_t allowed_by_units_w(std::span<const TurbineView> turbines, const Rat
     if (turbine.state == TurbineState::retired) continue;
     const std::optional<std::int32_t> cap_w =
         is_ramping ? export_cap_of(turbine) : turbine.newest.setpoints.export_share_w;
-    sum_w += cap_w.value_or(ratings.power_w);
+    sum_w += std::min(cap_w.value_or(no_export_share), turbine.ratings.power_w);
   }
   return sum_w;
 }
@@ -66,7 +66,7 @@ std::int64_t allowed_by_units_w(std::span<const TurbineView> turbines, const Rat
 // have turned. A device that has lost its link makes that stop by itself.
 double unmetered_w(const ArrayView& array, const TurbineView& turbine, double last_w,
                    double shed_w) {
-  const double rated_w = array.ratings().power_w;
+  const double rated_w = turbine.ratings.power_w;
   const Latch& latch = turbine.sample.feedback.latch;
   if (!latch.is_set()) {
     return std::max(last_w - shed_w, std::min<double>(power_limit_of(turbine), rated_w));
@@ -74,11 +74,10 @@ double unmetered_w(const ArrayView& array, const TurbineView& turbine, double la
   const auto torque_nm = turbine.reading(standard_input::torque);
   const auto speed_urad_s = turbine.reading(standard_input::rotor_speed);
   if (torque_nm && speed_urad_s) {
-    const double generator_rad_s = 1e-6 * *speed_urad_s * array.ratings().gear_ratio;
+    const double generator_rad_s = 1e-6 * *speed_urad_s * turbine.ratings.gear_ratio;
     return std::clamp(generator_rad_s * *torque_nm, 0.0, rated_w);
   }
-  const std::int64_t stopping_cycles =
-      longest_shedding({&turbine, 1}, array.ratings()) / array.cycle_length();
+  const std::int64_t stopping_cycles = longest_shedding({&turbine, 1}) / array.cycle_length();
   return turbine.sample.cycle - latch.since < stopping_cycles ? last_w : 0;
 }
 
@@ -118,7 +117,7 @@ std::int64_t or_default_ramp(std::int64_t named_w_s, std::int64_t rated_w) {
 }
 
 // The law is told its cap, and sheds down to that at the default ramp.
-double shedding_w_s() { return power_ramp_w_s({}); }
+double shedding_w_s(const TurbineView& turbine) { return power_ramp_w_s({}, turbine.ratings); }
 
 // A falling ramp starts from the output, or it would spend its first part above the farm. But a
 // farm that keeps to its target is a little under it, and each order must not skip that much.
@@ -193,7 +192,7 @@ bool ExportController::raises_shares(const ArrayView& array,
   const LimitOrder order{.limit_w = limit_w,
                          .in_service = array.numbers().in_service().size(),
                          .numbered = array.turbines()};
-  return share_of(order, array.turbines(), array.ratings()).value_or(no_export_share) >
+  return share_of(order, array.turbines(), array.types().own().ratings).value_or(no_export_share) >
          shares_.newest(array).power_w;
 }
 
@@ -214,19 +213,19 @@ std::optional<LimitOrder> ExportController::order_for(const ArrayView& array,
       cycle - std::clamp((now - arrived) / array.cycle_length(), std::int64_t{0}, cycle - Cycle{});
   if (highest_since_ > arrived && tick_of(highest_) > arrived_in) return std::nullopt;
 
-  const std::int64_t new_w = limit_w.value_or(rated_w(array));
+  const std::int64_t new_w = limit_w.value_or(array.rated_w());
   const bool is_known = has_order_ && !shares_.may_be_replaced();
-  const std::int64_t old_w = is_known ? target_w(array, turbines, now).value_or(rated_w(array))
-                                      : allowed_by_units_w(turbines, array.ratings());
+  const std::int64_t old_w = is_known ? target_w(array, turbines, now).value_or(array.rated_w())
+                                      : allowed_by_units_w(turbines);
   const std::int64_t output_w = most_output_w(array, turbines, now);
   const double part_of_rated =
-      static_cast<double>(new_w) / static_cast<double>(std::max<std::int64_t>(rated_w(array), 1));
+      static_cast<double>(new_w) / static_cast<double>(std::max<std::int64_t>(array.rated_w(), 1));
   note_ordinal(ordinal_for(std::max(tick_of(highest_) + 1, arrived_in), part_of_rated, gateway_),
                arrived);
   return LimitOrder{.ordinal = highest_,
                     .limit_w = limit_w,
                     .ramp_w_s = ramp_w_s.value_or(0),
-                    .from_w = ramp_start_w(old_w, new_w, output_w, rated_w(array)),
+                    .from_w = ramp_start_w(old_w, new_w, output_w, array.rated_w()),
                     .replaces = history_.to_replace(turbines),
                     .outranks_earlier = all_have_vouched(turbines),
                     .in_service = array.numbers().in_service().size(),
@@ -248,8 +247,8 @@ void ExportController::note_ordinal(ExportOrder ordinal, LocalTime at) {
 // A turbine that is not heard may have the order's share, even if another has replaced it.
 void ExportController::add_order(const ArrayView& array, const LimitOrder& order, LocalTime now) {
   note_ordinal(order.ordinal, now);
-  const std::int32_t share_w =
-      share_of(order, array.turbines(), array.ratings()).value_or(array.ratings().power_w);
+  const std::int32_t share_w = share_of(order, array.turbines(), array.types().own().ratings)
+                                   .value_or(array.widest_ratings().power_w);
   unseen_.resize(array.turbines());
   for (TurbineId id = 0; id < array.turbines(); ++id) {
     // A unit refuses the share of an older order than its own.
@@ -343,7 +342,7 @@ std::optional<Submission> ExportController::run_round(const ArrayView& array, Lo
     const Ramp ramp = present_ramp(array, turbines, now);
     // A rise that waits for its rate does not make up for that time afterwards.
     ramp_ = ramp.left_w > 0 && !knows_ramp(array) ? Ramp{ramp.left_w, now} : ramp;
-    grant(array, turbines, target.value_or(rated_w(array)), now);
+    grant(array, turbines, target.value_or(array.rated_w()), now);
     // The shares are for the end of the ramp, so the first allowances must be in force before them.
     if (is_first_grant) return std::nullopt;
   } else {
@@ -374,8 +373,8 @@ void ExportController::note_output(const ArrayView& array, Turbines turbines,
 void ExportController::note_unseen_caps(const ArrayView& array, Turbines turbines, LocalTime now) {
   unseen_.resize(turbines.size());
   if (!has_order_) return;
-  const std::int32_t share_w =
-      share_of(order_, array.turbines(), array.ratings()).value_or(array.ratings().power_w);
+  const std::int32_t share_w = share_of(order_, array.turbines(), array.types().own().ratings)
+                                   .value_or(array.widest_ratings().power_w);
   std::optional<std::int32_t> rivals_w;
   for (const TurbineView& turbine : turbines) {
     if (!turbine.is_measured() || !turbine.allowance) continue;
@@ -386,7 +385,7 @@ void ExportController::note_unseen_caps(const ArrayView& array, Turbines turbine
     // It may also have given one of them all that the others leave of the target.
     const std::int64_t left_w = target_w(array, turbines, now).value_or(0) - output_of(turbines);
     rivals_w = std::max(*rivals_w, static_cast<std::int32_t>(std::clamp<std::int64_t>(
-                                       left_w, 0, array.ratings().power_w)));
+                                       left_w, 0, array.widest_ratings().power_w)));
   }
   for (std::size_t id = 0; id < turbines.size(); ++id) {
     UnseenCaps& caps = unseen_[id];
@@ -403,13 +402,13 @@ void ExportController::note_unseen_caps(const ArrayView& array, Turbines turbine
 void ExportController::note_shedding(const ArrayView& array, Turbines turbines, LocalTime now) {
   for (TurbineId id = 0; id < array.turbines(); ++id) {
     double& output_w = unseen_[id].output_w;
-    const double shed_w = shedding_w_s() * in_s(round_due_ - now);
+    const double shed_w = shedding_w_s(turbines[id]) * in_s(round_due_ - now);
     if (const std::optional<std::int32_t> power_w = turbines[id].power_w()) {
       output_w = *power_w;
     } else if (turbines[id].is_measured()) {
       output_w = unmetered_w(array, turbines[id], output_w, shed_w);
     } else {
-      output_w = std::max<double>(output_w - shed_w, highest_cap_w(array, turbines, id, now));
+      output_w = std::max<double>(output_w - shed_w, highest_cap_w(turbines, id, now));
     }
   }
 }
@@ -469,9 +468,9 @@ void ExportController::grant(const ArrayView& array, Turbines turbines, std::int
   if (!allocator_) allocator_.emplace();
   const std::vector<std::int32_t> allowances = allocator_->allocate(
       with_bounds(turbines, unseen_), static_cast<double>(silent_w(array, turbines, now)),
-      static_cast<double>(target_w), array.ratings(), now);
+      static_cast<double>(target_w), now);
   // Once a limit has been lifted, nothing is left to hold back.
-  const Duration hold = order_.limit_w ? longest_shedding(turbines, array.ratings()) : 0s;
+  const Duration hold = order_.limit_w ? longest_shedding(turbines) : 0s;
   const auto hold_cycles =
       static_cast<std::uint16_t>(std::min<std::int64_t>(hold / array.cycle_length(), UINT16_MAX));
   queue_.clear();
@@ -503,10 +502,11 @@ ExportStatus ExportController::status(const ArrayView& array, Turbines turbines,
   const auto is_unheard = [&](TurbineId id) { return !turbines[id].has_setpoints; };
   const auto unheard = static_cast<std::size_t>(std::ranges::count_if(in_service, is_unheard));
   ExportStatus status{.ramp_w_s = ramp_w_s(array),
-                      .rated_w = rated_w(array),
+                      .rated_w = array.rated_w(),
                       .turbines = in_service.size(),
                       .unheard = 2 * unheard > in_service.size() ? unheard : 0};
-  const std::optional<std::int32_t> share = share_of(order_, array.turbines(), array.ratings());
+  const std::optional<std::int32_t> share =
+      share_of(order_, array.turbines(), array.types().own().ratings);
   for (const TurbineId id : in_service) {
     const VersionedSetpoints& saved = turbines[id].newest;
     if (!turbines[id].is_metered()) ++status.silent;
@@ -589,7 +589,7 @@ std::int64_t ExportController::silent_w(const ArrayView& array, Turbines turbine
   std::int64_t sum_w = 0;
   for (const TurbineId id : array.numbers().in_service()) {
     if (turbines[id].is_measured()) continue;
-    sum_w += std::max(highest_cap_w(array, turbines, id, now),
+    sum_w += std::max(highest_cap_w(turbines, id, now),
                       id < unseen_.size() ? rounded(unseen_[id].output_w) : 0);
   }
   return sum_w;
@@ -601,26 +601,22 @@ std::int64_t ExportController::most_output_w(const ArrayView& array, Turbines tu
 }
 
 // Any allowance that has not lapsed may be in force, or else the share.
-std::int32_t ExportController::highest_cap_w(const ArrayView& array, Turbines turbines,
-                                             TurbineId id, LocalTime now) const {
+std::int32_t ExportController::highest_cap_w(Turbines turbines, TurbineId id, LocalTime now) const {
   const TurbineView& turbine = turbines[id];
   const UnseenCaps unseen = id < unseen_.size() ? unseen_[id] : UnseenCaps{};
-  return std::max({turbine.newest.setpoints.export_share_w.value_or(array.ratings().power_w),
-                   turbine.allowance.value_or(Allowance{}).power_w, unseen.share_w,
-                   now <= unseen.allowance_until ? unseen.allowance_w : 0});
-}
-
-std::int64_t ExportController::rated_w(const ArrayView& array) {
-  const TurbineNumbers& numbers = array.numbers();
-  return (numbers.count - std::ssize(numbers.retired)) * array.ratings().power_w;
+  const std::int32_t cap_w =
+      std::max({turbine.newest.setpoints.export_share_w.value_or(no_export_share),
+                turbine.allowance.value_or(Allowance{}).power_w, unseen.share_w,
+                now <= unseen.allowance_until ? unseen.allowance_w : 0});
+  return std::min(cap_w, turbine.ratings.power_w);
 }
 
 std::int64_t ExportController::ramp_w_s(const ArrayView& array) const {
-  return or_default_ramp(order_.ramp_w_s, rated_w(array));
+  return or_default_ramp(order_.ramp_w_s, array.rated_w());
 }
 
 std::int64_t ExportController::kept_ramp_w_s(const ArrayView& array) const {
-  return or_default_ramp(history_.ramp_after_w_s(followed_), rated_w(array));
+  return or_default_ramp(history_.ramp_after_w_s(followed_), array.rated_w());
 }
 
 // The gateway that acts keeps the ramp, and the others read it from the freshest allowance. A
@@ -651,7 +647,7 @@ ExportController::Ramp ExportController::present_ramp(const ArrayView& array, Tu
   const std::int64_t from_w =
       is_new
           ? order_.from_w
-          : ramp_start_w(order_.from_w, to_w, most_output_w(array, turbines, now), rated_w(array));
+          : ramp_start_w(order_.from_w, to_w, most_output_w(array, turbines, now), array.rated_w());
   const Duration lease = period(array) * periods_per_lease;
   if (!reached_w_ || now - followed_since_ > lease) return {to_w - from_w, now};
   // The last order's ramp went on while this one was on its way, which takes less than a lease.

@@ -162,12 +162,10 @@ class ExportController {
                                       LocalTime now) const;
   [[nodiscard]] std::int64_t most_output_w(const ArrayView& array, Turbines turbines,
                                            LocalTime now) const;
-  [[nodiscard]] std::int32_t highest_cap_w(const ArrayView& array, Turbines turbines, TurbineId id,
-                                           LocalTime now) const;
-  [[nodiscard]] static std::int64_t rated_w(const ArrayView& array);
+  [[nodiscard]] std::int32_t highest_cap_w(Turbines turbines, TurbineId id, LocalTime now) const;
   [[nodiscard]] std::int64_t ramp_w_s(const ArrayView& array) const;
   [[nodiscard]] std::int64_t end_w(const ArrayView& array) const {
-    return order_.limit_w.value_or(rated_w(array));
+    return order_.limit_w.value_or(array.rated_w());
   }
   [[nodiscard]] Ramp present_ramp(const ArrayView& array, Turbines turbines, LocalTime now) const;
   [[nodiscard]] std::int64_t rise_left_w(const ArrayView& array, Turbines turbines,

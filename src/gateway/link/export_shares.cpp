@@ -49,7 +49,7 @@ void ShareWriter::follow(const OrderHistory& history, const ArrayView& array, Lo
   order_ = history.in_force();
   last_order_ = history.last();
   numbers_ = array.numbers();
-  ratings_ = array.ratings();
+  ratings_ = array.types().own().ratings;
   cycle_length_ = array.cycle_length();
   saved_.clear();
   const bool has_own_gateway = history.lowest().ordinal == order_.ordinal;
@@ -112,7 +112,7 @@ bool ShareWriter::has_newest(const ArrayView& array, TurbineId id, LocalTime now
 void ShareWriter::review(const ArrayView& array, std::span<const TurbineView> turbines,
                          const OrderHistory& history, LocalTime now) {
   numbers_ = array.numbers();
-  ratings_ = array.ratings();
+  ratings_ = array.types().own().ratings;
   cycle_length_ = array.cycle_length();
   const std::vector<TurbineId> in_service = numbers_.in_service();
   has_heard_first_stage_ = in_service.empty() || in_service.front() >= numbers_.first_stage;

@@ -157,7 +157,7 @@ GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& sc
           .peers = std::move(peers),
           .gateways = schedule.gateways.size(),
           .retired_turbines = schedule.config.retired_turbines,
-          .ratings = schedule.config.ratings,
+          .types = schedule.config.types,
           .laws = laws,
           .first_stage = stages.empty() ? schedule.config.turbines : stages.front().turbines,
           .horizon_cycles = schedule.config.timing.horizon_cycles};
@@ -172,7 +172,7 @@ GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& sc
 Gateway::Gateway(const GatewayNodeConfig& node_config, Incarnation incarnation, Formats formats)
     : endpoint_(node_config.self, incarnation, node_config.schedule, node_config.peers, {},
                 formats),
-      view_(node_config.turbines, node_config.cycle_length, node_config.ratings,
+      view_(node_config.turbines, node_config.cycle_length, node_config.types,
             node_config.horizon_cycles),
       witness_(static_cast<GatewayIndex>(node_config.self.unit),
                static_cast<GatewayIndex>(std::max<std::size_t>(node_config.gateways, 1))),
@@ -232,6 +232,8 @@ void Gateway::receive(Bytes bytes, LocalTime arrived, SilentNetworks silent) {
     if (is_in_order(sealed->state.values)) witness_.on_saved(delivery->from, sealed->state);
   } else if (const auto* report = std::get_if<Report>(&delivery->message)) {
     if (!names_only_replicas(report->membership)) return;
+    view_.observe_type(from, delivery->incarnation, *report, arrived);
+    if (!view_.is_of_own_type(from, delivery->incarnation)) return;
     const Duration delay = arrived - send_times_.note(*delivery, arrived);
     const bool is_prompt = check_delay(*delivery, delay);
     if (is_prompt) view_.observe(delivery->from, *report, arrived, delay);
@@ -240,6 +242,7 @@ void Gateway::receive(Bytes bytes, LocalTime arrived, SilentNetworks silent) {
     if (is_in_order(report->newest)) bear_witness(delivery->from, *report, arrived);
     if (listener_) listener_(delivery->from, *report, delivery->stamp.time, arrived);
   } else if (const auto* signals = std::get_if<SignalReport>(&delivery->message)) {
+    if (!view_.is_of_own_type(from, delivery->incarnation)) return;
     view_.observe(from.unit, signals->latest);
     if (signal_listener_) signal_listener_(from.unit, *signals);
   } else if (const auto* answer = std::get_if<Answer>(&delivery->message)) {
@@ -805,7 +808,7 @@ Reason Gateway::check(TurbineId turbine, const PendingSubmission& pending,
                       const Subrequest& subrequest, LocalTime now) const {
   const Submission& submission = pending.submission;
   const Change& change = submission.change;
-  if (!is_valid(change, view_.ratings(), laws_)) return Reason::out_of_range;
+  if (!is_valid(change, view_.ratings(turbine), laws_)) return Reason::out_of_range;
   if (view_.numbers().is_retired(turbine)) return Reason::retired;
   const bool goes_alone = is_bare_stop(change) || is_sent_in_two(submission, subrequest);
   const bool outlasts_hang = goes_alone && !subrequest.saved_stop && !submission.is_sent_on;

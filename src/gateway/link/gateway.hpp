@@ -38,7 +38,7 @@ struct GatewayNodeConfig {
   std::vector<Peer> peers;
   std::size_t gateways = 0;
   std::vector<TurbineId> retired_turbines;
-  Ratings ratings;
+  TurbineTypes types{};
   Laws laws;
   TurbineId first_stage = 0;
   std::int64_t horizon_cycles = 0;

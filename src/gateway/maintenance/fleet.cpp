@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "config/signal_sections.hpp"
-#include "core/schedule/ratings.hpp"
+#include "core/schedule/rating_keys.hpp"
 #include "gateway/http/fields.hpp"
 #include "gateway/orders/json.hpp"
 #include "gateway/orders/known_laws.hpp"
@@ -135,8 +135,11 @@ LawTrips trips_under_laws(const ArrayView& array, LocalTime now) {
 
 LawsInService laws_in_service(const ArrayView& array, const ArrayConfig& config, LocalTime now,
                               const LawTrips& noted) {
-  LawsInService service{
-      {}, array.numbers().in_service().size(), config.timing, config.ratings, config.signals};
+  LawsInService service{{},
+                        array.numbers().in_service().size(),
+                        config.timing,
+                        config.types.own().ratings,
+                        config.types.own().signals};
   for (const InstalledLaw& law : known_laws()) facts_for(service.laws, law.fingerprint);
   for (TurbineId turbine = 0; turbine < array.turbines(); ++turbine) {
     const TurbineView view = array.turbine(turbine, now);

@@ -82,7 +82,7 @@ Scope Device::scope_of(const Frame& request) {
   if (query == nullptr || query->written.empty()) return {};
   const auto ref = place_of(query->unit, query->address, array_.turbines());
   if (!ref || !is_writable(*ref, query->count)) return {};
-  const std::optional<Change> change = change_of(*ref, query->written, array_.ratings());
+  const std::optional<Change> change = change_of(*ref, query->written, array_.widest_ratings());
   if (!change) return {};
   if (is_bare_stop(*change)) return {Scope::Kind::bare_stop, ref->owner};
   return {is_stop(*change) ? Scope::Kind::stop_with_values : Scope::Kind::write, ref->owner};
@@ -124,7 +124,7 @@ void Device::write(const Frame& request, const Query& query, HttpRequest call, L
   if (writer_.empty()) return refuse(ExceptionCode::illegal_function);
   const auto ref = place_of(query.unit, query.address, array_.turbines());
   if (!ref || !is_writable(*ref, query.count)) return refuse(ExceptionCode::illegal_address);
-  const std::optional<Change> change = change_of(*ref, query.written, array_.ratings());
+  const std::optional<Change> change = change_of(*ref, query.written, array_.widest_ratings());
   if (!change) return refuse(ExceptionCode::illegal_value);
 
   LastWrite& last = last_writes_[ref->owner];

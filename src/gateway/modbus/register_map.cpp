@@ -159,12 +159,14 @@ Block array_block(const ArrayView& array, bool is_writable, LocalTime now) {
 
   // The register that curtails reads back what was set, whether or not the turbines may run.
   std::int64_t setpoints_w = 0;
+  std::int64_t rated_w = 0;
   std::int64_t known = 0;
   Summary totals = array.empty_summary(now);
   for (TurbineId id = 0; id < array.turbines(); ++id) {
     const TurbineView turbine = array.turbine(id, now);
     if (turbine.state == TurbineState::retired || !is_good(turbine)) continue;
-    setpoints_w += std::min(turbine.newest.setpoints.power_limit_w, array.ratings().power_w);
+    setpoints_w += std::min(turbine.newest.setpoints.power_limit_w, turbine.ratings.power_w);
+    rated_w += turbine.ratings.power_w;
     totals.add(turbine);
     ++known;
   }
@@ -178,7 +180,7 @@ Block array_block(const ArrayView& array, bool is_writable, LocalTime now) {
   put_32(block, at::cycle_32, summary.cycle.value);
   block[at::released_stops] = word(totals.released_stops % no_value);
   block[at::deputy_commands] = word(totals.deputy_commands % no_value);
-  block[at::power_limit] = word(setpoints_w / known * array_limit_steps / array.ratings().power_w);
+  block[at::power_limit] = word(setpoints_w * array_limit_steps / rated_w);
   return block;
 }
 

@@ -360,7 +360,8 @@ void AlarmDebouncer::raise_stops(const Snapshot& snapshot, bool is_catching_up,
   if (is_catching_up) return;
   const ClockReadings& now = snapshot.clocks;
   const auto raise = [&](const AlarmPoint& point, Cycle cycle, const Latch& latch) {
-    const std::string reason = describe(latch.reason, schedule_.config.signals);
+    const std::string reason =
+        describe(latch.reason, schedule_.config.types.of(point.subject).signals);
     const bool is_recent =
         cycle <= now.cycle && now.cycle - cycle <= longest_backdating / now.cycle_length;
     events.push_back(

@@ -22,7 +22,7 @@ Monitoring::Monitoring(Gateway& gateway, EventLoop& loop, Ledger& ledger,
       cluster_(schedule_),
       alarms_(ledger, schedule_.config, names_),
       debouncer_(schedule_, alarms_.table()),
-      historian_(loop, setup.folder, schedule_.config.signals) {
+      historian_(loop, setup.folder, schedule_.config.types.own().signals) {
   gateway.set_listener(std::bind_front(&Monitoring::on_report, this));
   gateway.set_signal_listener([this, &gateway](TurbineId turbine, const SignalReport& report) {
     signals_.observe(turbine, report.latest, gateway.view().sample(turbine).cycle);

@@ -110,7 +110,7 @@ void MonitoringRoutes::get_turbine(const Call& call) const {
   const auto turbine = static_cast<TurbineId>(call.index("turbine", array_.turbines()));
   std::string json = turbine_json(array_, turbine, monitoring_.schedule(), call.now, &locks_);
   const auto more = monitoring_.signals().json(turbine, array_.turbine(turbine, call.now),
-                                               monitoring_.schedule().config.signals);
+                                               array_.types().of(turbine).signals);
   if (!more.empty()) {
     auto whole = nlohmann::ordered_json::parse(json);
     whole.update(more, /*merge_objects=*/true);

@@ -189,7 +189,7 @@ OrderRoutes::OrderRoutes(Router& router, Gateway& gateway, EventLoop& loop, Ledg
   };
   const auto rated = [this](auto parse) {
     return [=, this](std::string_view body, const TurbineNumbers& turbines) {
-      return parse(body, turbines, gateway_.view().ratings());
+      return parse(body, turbines, gateway_.view().widest_ratings());
     };
   };
   add_order("setpoints", AccessRole::operate, rated(parse_setpoints));

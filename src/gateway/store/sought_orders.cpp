@@ -63,7 +63,7 @@ void SoughtOrders::seek(TurbineId turbine, const VersionedSetpoints& values, Sto
     sought_.insert({turbine, {"run", false, seen, cycle_of(stop, now)}});
   }
   if (values.version.revision == Revision{}) return;
-  const Ratings& rated = array.ratings();
+  const Ratings& rated = array.ratings(turbine);
   seek_below("power_limit_w", values.setpoints.power_limit_w, rated.power_w);
   seek_below("speed_limit_urad_s", values.setpoints.speed_limit_urad_s, rated.speed_urad_s);
   if (values.setpoints.export_share_w &&

@@ -33,7 +33,7 @@ double offered_power_w(const Ratings& ratings, const Setpoints& setpoints, doubl
                           setpoints.power_limit_w);
 }
 
-FarmOutput::FarmOutput(const UnitEvidence& evidence, const Ratings& ratings) {
+FarmOutput::FarmOutput(const UnitEvidence& evidence, const Ratings& ratings) : ratings_(ratings) {
   std::map<Revision, Setpoints> setpoints;
   for (const Stepped& step : evidence.steps) setpoints[step.revision] = step.setpoints;
   std::map<Cycle, const Setpoints*> generating;
@@ -57,8 +57,9 @@ void FarmOutput::add(TrueTime at, double power_w, double offered_w, const Setpoi
   if (offered_w <= 0) last_idle_ = at;
   if (at < last_idle_ + run_up_time) offered_w = std::min(offered_w, power_w);
   const double limit_w = setpoints.power_limit_w;
-  const double rise_w =
-      last_added_ ? gateway::power_ramp_w_s(setpoints) * in_s(at - *last_added_) : limit_w;
+  const double rise_w = last_added_
+                            ? gateway::power_ramp_w_s(setpoints, ratings_) * in_s(at - *last_added_)
+                            : limit_w;
   ceiling_w_ = std::min(ceiling_w_ + rise_w, limit_w);
   last_added_ = at;
   PowerBin& bin = bins_[bin_of(at)];

@@ -45,6 +45,7 @@ class FarmOutput {
     int samples = 0;  // these three are sums of so many; zero once merged, as sums of means
   };
 
+  Ratings ratings_;
   std::map<std::int64_t, PowerBin> bins_;
   TrueTime last_idle_ = TrueTime::min();
   std::optional<TrueTime> last_added_;

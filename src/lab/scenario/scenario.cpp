@@ -78,8 +78,7 @@ ArrayConfig array_config(const Scenario& scenario) {
   const ArraySize& size = scenario.array;
   ArrayConfig config = loopback_config(size.turbines, size.hosts, size.zones, size.gateways);
   config.timing = scenario.timing;
-  config.ratings = scenario.ratings;
-  config.signals = scenario.signals;
+  config.types = one_type(scenario.ratings, scenario.signals);
   config.spare_after = size.spare_after;
   config.turbines_per_station = size.turbines_per_station;
   if (size.networks > 1) config = with_second_loopback_network(std::move(config));

@@ -16,7 +16,7 @@
 #include "core/base/overloaded.hpp"
 #include "core/control/law.hpp"
 #include "core/schedule/plan.hpp"
-#include "core/schedule/ratings.hpp"
+#include "core/schedule/rating_keys.hpp"
 #include "lab/scenario/scenario.hpp"
 
 namespace tidal::lab {

@@ -66,7 +66,7 @@ struct PlantArgs {
   Cycle first_cycle;
   std::size_t first_count = 0;  // of turbines, before any was retired; it fixes the store's size
   std::string config_folder;    // from which a real plant's maps were read
-  SignalCatalog signals;
+  TurbineTypes types;
   std::map<std::string, std::string> map_files;  // see turbine/setup/pinned_maps.hpp
 };
 

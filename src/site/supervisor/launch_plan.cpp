@@ -348,7 +348,7 @@ void publish_args(os::SharedArgs& shared_args, const ProcessSpec& spec, const La
                        launch.first_cycle,
                        spec.first_count,
                        launch.config_folder,
-                       launch.schedule.config.signals,
+                       launch.schedule.config.types,
                        map_files};
     for (const Instance turbine : spec.nodes) args.turbines.push_back(node_args(turbine));
     os::pack(args, bytes);

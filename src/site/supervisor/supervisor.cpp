@@ -80,7 +80,7 @@ PinnedMaps maps_of(const ProcessSpec& spec, const LaunchPlan& launch) {
   turbines.reserve(spec.nodes.size());
   for (const Instance each : spec.nodes) turbines.push_back(each.node.unit);
   const ArrayConfig& config = launch.schedule.config;
-  PinnedMaps maps = pin_maps(launch.config_folder, turbines, config.ratings, config.signals);
+  PinnedMaps maps = pin_maps(launch.config_folder, turbines, config.types);
   if (maps.warning) os::warn(*maps.warning);
   return maps;
 }
@@ -216,9 +216,9 @@ struct Supervisor::SupervisorState {
   const law::LibraryServer& library_server_of(HostId host) {
     const ArrayConfig& config = launch.schedule.config;
     const law::HostOptions options{.programs = launch.programs,
-                                   .ratings = config.ratings,
+                                   .ratings = config.types.own().ratings,
                                    .cycle = config.timing.cycle,
-                                   .signals = table_of(config.signals)};
+                                   .signals = table_of(config.types.own().signals)};
     return library_servers.try_emplace(host, launch.laws, options, ordinary_cores).first->second;
   }
 

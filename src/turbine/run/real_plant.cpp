@@ -108,8 +108,7 @@ PlantMaps read_maps(const os::PlantArgs& args) {
   std::vector<TurbineId> turbines;
   turbines.reserve(args.turbines.size());
   for (const os::NodeArgs& each : args.turbines) turbines.push_back(each.node_config.self.unit);
-  PlantMaps maps = read_pinned_maps(args.map_files, args.config_folder, turbines,
-                                    args.turbines.at(0).node_config.ratings, args.signals);
+  PlantMaps maps = read_pinned_maps(args.map_files, args.config_folder, turbines, args.types);
   if (maps.sound.empty()) throw InputError{maps.refused.begin()->second};
   for (const auto& [turbine, reason] : maps.refused) {
     os::warn(fmt::format(

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "config/signal_sections.hpp"
+#include "core/schedule/rating_keys.hpp"
 #include "turbine/setup/protection.hpp"
 
 namespace tidal {

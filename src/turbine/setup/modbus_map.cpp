@@ -117,8 +117,8 @@ std::optional<std::string> lost_steps(const ModbusPoint& point, const SignalScal
 // A register that wraps around in normal running would look fine on a parked turbine.
 double highest_in_service(const InputSignal& own, std::size_t input, const Ratings& rated) {
   const std::array<double, standard_input::count> in_standard_units{
-      Ratings::cut_out_m_s, rated.trip_speed_rad_s(), Ratings::feathered_deg,
-      rated.peak_torque_nm(), 1.3 * rated.power_w};
+      rated.cut_out_m_s, rated.trip_speed_rad_s(), Ratings::feathered_deg, rated.peak_torque_nm(),
+      1.3 * rated.power_w};
   const InputSignal standard = standard_signals(rated).inputs[input];
   return std::min(own.max, own.from_counts(standard.to_counts(in_standard_units.at(input))));
 }

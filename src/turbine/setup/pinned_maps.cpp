@@ -181,7 +181,7 @@ void pin_libraries(const FileContents& libraries, PinnedMaps& pinned) {
 }  // namespace
 
 PinnedMaps pin_maps(const fs::path& folder, std::span<const TurbineId> turbines,
-                    const Ratings& ratings, const SignalCatalog& signals) {
+                    const TurbineTypes& types) {
   PinnedMaps pinned;
   for (PlantMaps unread; const TurbineId turbine : turbines) {
     const fs::path file = map_file_in(folder, turbine);
@@ -196,18 +196,17 @@ PinnedMaps pin_maps(const fs::path& folder, std::span<const TurbineId> turbines,
     read_libraries_in(absolute(folder) / maps_folder_name, libraries);
   }
   if (!libraries.empty()) pin_libraries(libraries, pinned);
-  pinned.are_sound =
-      !read_pinned_maps(pinned.files, folder, turbines, ratings, signals).sound.empty();
+  pinned.are_sound = !read_pinned_maps(pinned.files, folder, turbines, types).sound.empty();
   return pinned;
 }
 
 PlantMaps read_pinned_maps(const PinnedFiles& files, const fs::path& folder,
-                           std::span<const TurbineId> turbines, const Ratings& ratings,
-                           const SignalCatalog& signals) {
+                           std::span<const TurbineId> turbines, const TurbineTypes& types) {
   PlantMaps maps = parse_maps(files, folder, turbines);
   for (const auto& one : maps.sound) {
     refuse_on_error(maps, one.first, [&] {
-      require_fit(one.second, ratings, signals);
+      const TurbineType& type = types.of(one.first);
+      require_fit(one.second, type.ratings, type.signals);
       require_pinned_library(files, one.second);
       for (const auto& other : maps.sound) {
         if (other.first != one.first) require_separate_devices(one.second, other.second);

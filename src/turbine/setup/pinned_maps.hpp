@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 
+#include "core/schedule/turbine_type.hpp"
 #include "turbine/setup/turbine_map.hpp"
 
 namespace tidal {
@@ -27,7 +28,7 @@ struct PinnedMaps {
 
 // Leaves it to `read_pinned_maps` to say what is wrong with them.
 PinnedMaps pin_maps(const std::filesystem::path& folder, std::span<const TurbineId> turbines,
-                    const Ratings& ratings, const SignalCatalog& signals);
+                    const TurbineTypes& types);
 
 // A bad map keeps only its own turbine stopped. Of two that name one device, either may be wrong.
 struct PlantMaps {
@@ -37,8 +38,7 @@ struct PlantMaps {
 
 // A sound map is there with its library, fits the site, and names a device of its own.
 PlantMaps read_pinned_maps(const PinnedFiles& files, const std::filesystem::path& folder,
-                           std::span<const TurbineId> turbines, const Ratings& ratings,
-                           const SignalCatalog& signals);
+                           std::span<const TurbineId> turbines, const TurbineTypes& types);
 
 // A driver may be started again at any time. So this points the maps to the copies of the
 // libraries.

@@ -212,7 +212,7 @@ TEST_F(Accounts, ABackupIsRestoredWithItsLawItsLongEntriesAndLowerRatings) {
 
   const LoopbackLease lease{loopback_config(turbines, 3)};
   SiteConfig site{lease.config()};
-  site.array.ratings.power_w = 470'000;
+  site.array.types.own().ratings.power_w = 470'000;
   write_private_file(folder_ / "array.toml", to_toml(site));
   start(folder_ / "new", {"--config", folder_ / "array.toml"});
   tidal({"restore", backup, "--setpoints", "--ledgers"});
