@@ -9,8 +9,8 @@ from frames import NEVER_LOCKED, Locks
 
 Saved = namedtuple(
     "Saved",
-    "cycle ceiling latch durable assignment locks proven_runs law_may_hold_stop",
-    defaults=[None, False],
+    "cycle ceiling latch durable assignment locks lead_ns proven_runs law_may_hold_stop",
+    defaults=[0, None, False],
 )
 NOTHING = Saved(0, 0, (0, 0, False), (0, 0), (0, ()), NEVER_LOCKED, proven_runs=())
 

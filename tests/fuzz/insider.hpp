@@ -1,8 +1,8 @@
 // A running unit and a gateway, on a network whose attacker holds every key.
 //
 // Tidal does not tolerate Byzantine nodes, but no frame may crash a node: the same frame would
-// crash all three replicas. An insider makes frames that pass every check of an Endpoint and have
-// any content at all. It spreads out the genuine sequence numbers to leave room for its own.
+// crash all three replicas. An insider makes frames that pass every check of a node's links and
+// have any content at all. It spreads out the genuine sequence numbers to leave room for its own.
 #pragma once
 
 #include <map>
@@ -23,6 +23,8 @@ struct Forge {
   std::optional<Incarnation> incarnation;
   std::optional<std::uint64_t> sequence;
   std::optional<std::uint64_t> echoed_sequence;
+  std::optional<RowHead> head;
+  bool is_challenge = false;  // if so, it has no row
   Message message = TimeOnly{};
 };
 
@@ -81,7 +83,9 @@ class Insider {
   // One direction.
   struct Link {
     LinkKey key{};
-    Header last;  // as its sender wrote it
+    Header last;   // as its sender wrote it
+    RowHead head;  // of its last row
+    Format format = newest_format;
     LocalTime sent;
     std::uint64_t forged = 0;  // since then
   };

@@ -1,6 +1,6 @@
-// Stands in for os::Lane where replicas share cores: the production LaneSchedule decides which of
-// them wake, and so which are shed when the core is too busy. The lane itself takes no time, and no
-// fault hits it.
+// Stands in for os::Lane where controllers share cores: the production LaneSchedule decides which
+// of them wake, and so which are shed when the core is too busy. The lane itself takes no time, and
+// no fault hits it.
 #pragma once
 
 #include <vector>
@@ -18,7 +18,7 @@ class SimulatedLane final : private EventHandler, private CoreUser {
 
   [[nodiscard]] SharedCore& core() const { return core_; }
 
-  void add(SimulatedProcess& replica);
+  void add(SimulatedProcess& replica, std::size_t units);
   void on_sample(const SimulatedProcess& replica);
   void on_asleep(const SimulatedProcess& replica, TrueTime at, TrueTime latest);
 

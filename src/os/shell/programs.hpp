@@ -1,8 +1,9 @@
 // The two real-time programs, and the launch arguments that their supervisor gives them.
 //
-// tidal-controller runs one replica, or the communication controller of a host. tidal-plant runs
-// many simulated turbines on a few threads, each turbine with its own oscillator. A running plant
-// can lose turbines but never gain any: those that a stage adds get a new process.
+// tidal-controller runs one group's controller, or the communication controller of a host.
+// tidal-plant runs many stations of simulated turbines on a few threads, each station with its own
+// oscillator. A running plant can lose turbines but never gain any: those that a stage adds get a
+// new process.
 #pragma once
 
 #include <map>
@@ -19,14 +20,17 @@
 
 namespace tidal::os {
 
-// For one replica or one turbine.
+// For one node of a group: a controller or a station.
 struct NodeArgs {
-  NodeConfig node_config;
+  std::vector<NodeConfig> units;  // those in service, in order. There is at least one
   Crystal crystal;
   TrueTime origin;  // of its oscillator, which keeps running through restarts
   Sync sync = Sync::on;
   Core core = 0;
   MemoryWindow records;
+
+  [[nodiscard]] Instance self() const { return {units.front().node(), units.front().host}; }
+  [[nodiscard]] const Timing& timing() const { return units.front().timetable.timing; }
 };
 
 struct ControllerArgs {
@@ -43,6 +47,7 @@ struct MailboxArgs {
   NodeId replica;
   MemoryWindow mailbox;
   std::vector<Peer> peers;  // with the keys for envelopes only
+  std::size_t units = 1;
 };
 
 struct LaneArgs {
@@ -60,7 +65,7 @@ struct LanesArgs {
 inline constexpr std::string_view lanes_title = "lanes of";
 
 struct PlantArgs {
-  std::vector<NodeArgs> turbines;  // those with the same core share a thread
+  std::vector<NodeArgs> stations;  // one for each group. Those with the same core share a thread
   std::string data_folder;
   SeaState sea;
   Cycle first_cycle;
@@ -70,13 +75,8 @@ struct PlantArgs {
   std::map<std::string, std::string> map_files;  // see turbine/setup/pinned_maps.hpp
 };
 
-// A data folder's store. It holds a DiskState, or for a plant a list of SavedTurbine.
+// A data folder's store. It is a GroupStore, or for a plant holds a list of SavedTurbine.
 inline constexpr const char* store_file_name = "store";
-
-// What a replica found in the store in `folder`, unless that is another site's or turbine's. Such a
-// store counts as empty, and a copy of it is kept beside it.
-std::optional<DiskState> if_own(const std::optional<DiskState>& found, const StoreOwner& owner,
-                                const std::filesystem::path& folder);
 
 struct SavedTurbine {
   TurbineId turbine = 0;
