@@ -72,9 +72,24 @@ CommissioningReport watch_device(const TurbineMap& map) {
   }
 }
 
+// A map that is not yet named for its turbine may be of any type that it fits.
+const TurbineType& type_of_map(const std::filesystem::path& file, const TurbineMap& map,
+                               const TurbineTypes& types) {
+  const std::string stem = file.stem();
+  TurbineId turbine = 0;
+  const auto [end, error] = std::from_chars(stem.data(), stem.data() + stem.size(), turbine);
+  if (error == std::errc{} && end == stem.data() + stem.size()) return types.of(turbine);
+  const TypeTag tag = TurbineType{map.declared.ratings, catalog_of(map.declared.signals)}.tag();
+  const auto fitting = std::ranges::find(types.all, tag, &TurbineType::tag);
+  return fitting != types.all.end() ? *fitting : types.own();
+}
+
 int check(const std::filesystem::path& file, const std::optional<ArrayConfig>& site = {}) {
   const TurbineMap map = parse_turbine_map(read_text_file(file), file);
-  if (site) require_fit(map, site->types.own().ratings, site->types.own().signals);
+  if (site) {
+    const TurbineType& type = type_of_map(file, map, site->types);
+    require_fit(map, type.ratings, type.signals);
+  }
   std::future<CommissioningReport> watching = std::async(std::launch::async, watch_device, map);
   // A Modbus request has a timeout of its own. A library's call has none, and cannot be cancelled.
   if (std::holds_alternative<DriverLibrary>(map.device) &&

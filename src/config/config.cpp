@@ -10,12 +10,11 @@
 #include <regex>
 #include <sstream>
 
-#include "config/signal_sections.hpp"
 #include "config/toml_table.hpp"
 #include "core/base/errors.hpp"
 #include "core/schedule/array_config.hpp"
-#include "core/schedule/rating_keys.hpp"
 #include "core/schedule/stage.hpp"
+#include "config/type_sections.hpp"
 
 namespace tidal {
 namespace {
@@ -49,19 +48,6 @@ Timing read_timing(TomlTable table) {
                       .ride_through = 1ms * any("ride_through_ms", defaults.ride_through / 1ms)};
   table.refuse_other_keys();
   return timing;
-}
-
-Ratings read_ratings(TomlTable table) {
-  Ratings ratings;
-  for_each_rating(ratings, [&]<typename T>(std::string_view key, T& value, T least, T most) {
-    if constexpr (std::is_integral_v<T>) {
-      value = static_cast<T>(table.integer(key, least, most, value));
-    } else {
-      value = table.number(key, least, most, value);
-    }
-  });
-  table.refuse_other_keys();
-  return ratings;
 }
 
 std::string read_address(TomlTable& table, std::string_view key,
@@ -232,13 +218,6 @@ toml::table as_table(const Timing& timing) {
   return table;
 }
 
-toml::table as_table(const Ratings& ratings) {
-  toml::table table;
-  for_each_rating(ratings,
-                  [&](auto key, auto value, auto... /*range*/) { table.insert(key, value); });
-  return table;
-}
-
 toml::table as_table(const SiteFiles& files) {
   toml::table table{{"keyring", files.keyring.string()},
                     {"gateway_token", files.gateway_token.string()},
@@ -341,11 +320,11 @@ SiteConfig parse_config(std::string_view text, const std::filesystem::path& file
   }
   if (root.has("link_mbit_s")) array.link_mbit_s = root.number("link_mbit_s", 0.1, 1e6);
   array.timing = read_timing(root.table("timing"));
-  array.types = one_type(read_ratings(root.table("ratings")), read_catalog(root));
   array.hosts = read_machines(root, "host", replicas_per_unit, limits::hosts, read_host);
   array.plants = read_machines(root, "plant", 1, array.turbines, read_plant);
   array.gateways = read_machines(root, "gateway", 0, limits::gateways, read_gateway);
   array = read_stages(root, std::move(array));
+  array.types = read_types(root, array.turbines_in_service());
   require_one_spelling_of_each_zone(root, array);
   config.names = read_names(root.table("names"), array.turbines, array.hosts.size());
   config.is_real = read_which_are_real(root);
@@ -363,7 +342,6 @@ std::string to_toml(const SiteConfig& config) {
                    {"turbines_per_controller", config.array.turbines_per_controller},
                    {"spare_after_s", in_s(config.array.spare_after)},
                    {"timing", as_table(config.array.timing)},
-                   {"ratings", as_table(config.array.types.own().ratings)},
                    {"files", as_table(config.files)}};
   if (config.array.turbines_per_station > 1) {
     root.insert("turbines_per_station", config.array.turbines_per_station);
@@ -373,7 +351,7 @@ std::string to_toml(const SiteConfig& config) {
   insert_machines(root, "host", config.array.hosts);
   insert_machines(root, "plant", config.array.plants);
   insert_machines(root, "gateway", config.array.gateways);
-  return text_of(root) + to_toml(config.array.types.own().signals);
+  return text_of(root) + to_toml(config.array.types);
 }
 
 std::string last_stage_toml(const ArrayConfig& config) {

@@ -12,8 +12,7 @@ namespace tidal {
 namespace {
 
 std::vector<SignalScale> read_sections(TomlTable& root, std::string_view kind, std::size_t most,
-                                       std::set<std::string>& taken) {
-  std::vector<SignalScale> signals;
+                                       std::set<std::string>& taken, std::vector<SignalScale> signals) {
   for (TomlTable& section : root.tables(kind)) {
     if (signals.size() == most)
       section.refuse("", fmt::format("is one too many: the most is {}", most));
@@ -36,27 +35,33 @@ std::vector<SignalScale> read_sections(TomlTable& root, std::string_view kind, s
 
 }  // namespace
 
-SignalCatalog read_catalog(TomlTable& root) {
+SignalCatalog read_catalog(TomlTable& root, const SignalCatalog& inherited) {
+  std::vector<SignalScale> faults;
+  faults.reserve(inherited.faults.size());
+  for (const std::string& name : inherited.faults) faults.push_back({name});
   std::set<std::string> taken;
+  for (const auto& kind : {inherited.inputs, inherited.outputs, faults}) {
+    for (const SignalScale& signal : kind) taken.insert(signal.name);
+  }
   SignalCatalog catalog{
-      read_sections(root, "input", max_input_signals - standard_input::count, taken),
-      read_sections(root, "output", max_output_signals - standard_output::count, taken)};
-  for (const SignalScale& fault : read_sections(root, "fault", max_turbine_faults, taken)) {
+      read_sections(root, "input", max_input_signals - standard_input::count, taken, inherited.inputs),
+      read_sections(root, "output", max_output_signals - standard_output::count, taken, inherited.outputs)};
+  for (const SignalScale& fault : read_sections(root, "fault", max_turbine_faults, taken, faults)) {
     catalog.faults.push_back(fault.name);
   }
   return catalog;
 }
 
-std::string to_toml(const SignalCatalog& catalog) {
+std::string to_toml(const SignalCatalog& catalog, std::string_view within) {
   std::string text;
   const auto add = [&](std::string_view kind, const SignalScale& signal) {
-    text += fmt::format("\n[[{}]]\nname = \"{}\"\nunit = {}\nmin = {}\nmax = {}\n", kind,
+    text += fmt::format("\n[[{}{}]]\nname = \"{}\"\nunit = {}\nmin = {}\nmax = {}\n", within, kind,
                         signal.name, nlohmann::json(signal.unit).dump(), signal.min, signal.max);
   };
   for (const SignalScale& input : catalog.inputs) add("input", input);
   for (const SignalScale& output : catalog.outputs) add("output", output);
   for (const std::string& fault : catalog.faults)
-    text += fmt::format("\n[[fault]]\nname = \"{}\"\n", fault);
+    text += fmt::format("\n[[{}fault]]\nname = \"{}\"\n", within, fault);
   return text;
 }
 

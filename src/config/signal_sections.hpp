@@ -9,9 +9,10 @@ namespace tidal {
 
 inline constexpr double largest_signal_value = 1e12;
 
-SignalCatalog read_catalog(TomlTable& root);
-// Text to append to such a file.
-std::string to_toml(const SignalCatalog& catalog);
+// The signals that are declared here, after those that were `inherited`.
+SignalCatalog read_catalog(TomlTable& root, const SignalCatalog& inherited = {});
+// Text to append to such a file. Each section's name begins with `within`.
+std::string to_toml(const SignalCatalog& catalog, std::string_view within = "");
 
 // "Rotor speed" and "rotor-speed" both name rotor_speed.
 std::string read_signal_name(TomlTable& section, std::string_view key);

@@ -86,6 +86,11 @@ TomlTable TomlTable::parse(std::string_view text, std::string_view source) {
 
 bool TomlTable::has(Key key) { return state_->ask(key) != nullptr; }
 
+bool TomlTable::has_text(Key key) const {
+  const toml::node* node = state_->find(key);
+  return node != nullptr && node->is_string();
+}
+
 std::vector<std::string> TomlTable::keys() const {
   std::vector<std::string> keys;
   if (!state_->table) return keys;
@@ -125,6 +130,22 @@ std::size_t TomlTable::choice(Key key, const std::vector<std::string_view>& name
                              std::ranges::find(names, folded_word(node.value_or("")));
                          if (found == names.end()) return std::nullopt;
                          return found - names.begin();
+                       });
+}
+
+std::vector<double> TomlTable::numbers(Key key, double least, double most) {
+  using Numbers = std::vector<double>;
+  return state_->value(key, std::optional{Numbers{}},
+                       fmt::format("a list of numbers from {} to {}", least, most),
+                       [&](const toml::node& node) -> std::optional<Numbers> {
+                         if (!node.is_array()) return std::nullopt;
+                         Numbers items;
+                         for (const toml::node& item : *node.as_array()) {
+                           const auto number = within(item.value<double>(), least, most);
+                           if (!number) return std::nullopt;
+                           items.push_back(*number);
+                         }
+                         return items;
                        });
 }
 

@@ -26,6 +26,7 @@ class TomlTable {
   static TomlTable parse(std::string_view text, std::string_view source);
 
   bool has(Key key);
+  [[nodiscard]] bool has_text(Key key) const;
   [[nodiscard]] std::vector<std::string> keys() const;
 
   // Without a fallback, the key is required. Ranges include both ends.
@@ -39,7 +40,8 @@ class TomlTable {
   std::size_t choice(Key key, const std::vector<std::string_view>& names,
                      std::optional<std::size_t> fallback = {});
 
-  // These four are empty if the key is absent.
+  // These five are empty if the key is absent.
+  std::vector<double> numbers(Key key, double least, double most);
   std::vector<std::uint16_t> indexes(Key key);  // a list of the numbers of turbines or hosts
   std::vector<std::string> texts(Key key);      // one string, or a list of them
   TomlTable table(Key key);                     // [key]

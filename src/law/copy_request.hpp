@@ -16,6 +16,7 @@ struct CopyRequest {
   struct WantedLaw {
     std::uint64_t fingerprint;
     std::uint64_t identity;  // which also covers what the library is shown at start-up
+    std::uint64_t type;      // the tag of the turbine that it is shown
   } law;
   struct CopyDescriptors {
     int mailbox;

@@ -16,6 +16,7 @@
 #include "core/law/discon.hpp"
 #include "law/files.hpp"
 #include "os/realtime.hpp"
+#include "core/schedule/turbine_type.hpp"
 
 namespace tidal::law {
 
@@ -33,7 +34,8 @@ struct HostOptions {
   Duration start_up_budget = longest_start_up;
   // A host that gets no processor for this long is given up as lost.
   Duration patience = 30s;
-  SignalTable signals{};  // the site's, which tell a library about the blades
+  SignalTable signals{};  // the turbine's, which tell a library about the blades
+  TypeTag type{};  // of the ratings and the signals
   // Shows the library the oldest x86-64 processor, to find out whether it cares. Off, because it
   // slows every call, and not every machine can do it. Only the test of a library sets it.
   // See journal/law-host.md.

@@ -10,6 +10,7 @@
 #include "core/base/errors.hpp"
 #include "core/base/limits.hpp"
 #include "core/control/law.hpp"
+#include "os/law_guard.hpp"
 
 namespace tidal::law {
 namespace {
@@ -97,6 +98,13 @@ std::optional<InstalledLibrary> find_library(const fs::path& laws, Hash fingerpr
 
 std::optional<InstalledLibrary> find_library(const fs::path& laws, std::string_view name) {
   return find_by(laws, name, &InstalledLibrary::name);
+}
+
+std::optional<Hash> fingerprint_named(std::string_view name, const std::filesystem::path& laws) {
+  if (const InstalledLaw* built_in = find_law(os::installed_laws(), name))
+    return built_in->fingerprint;
+  const std::optional<InstalledLibrary> library = find_library(laws, name);
+  return library ? std::optional{library->fingerprint} : std::nullopt;
 }
 
 InstalledLibrary install_library(const fs::path& laws, const std::string& name,

@@ -32,6 +32,9 @@ std::optional<InstalledLibrary> find_library(const std::filesystem::path& laws, 
 std::optional<InstalledLibrary> find_library(const std::filesystem::path& laws,
                                              std::string_view name);
 
+// Of the law with this name, built in or installed.
+std::optional<Hash> fingerprint_named(std::string_view name, const std::filesystem::path& laws);
+
 // `files` come from `gather_files`. To install the same again mends any damage. Throws an
 // InputError if the name is another law's, the law has another name, or there are too many.
 InstalledLibrary install_library(const std::filesystem::path& laws, const std::string& name,

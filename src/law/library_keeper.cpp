@@ -25,7 +25,7 @@ bool OnDemandLaw::prepare() {
     *needs_update_ = true;
     wake_->post();
   }
-  return stage == LibraryStage::ready;
+  return stage == LibraryStage::ready && started_->type == type_;
 }
 
 LawStep OnDemandLaw::step(const LawInput& input) {
@@ -80,13 +80,25 @@ bool LibraryKeeper::update() {
     if (stage != idle) needs_update_ = true;
     const int most_wakes = place.is_removed_ ? wakes_to_retire_if_removed : wakes_to_retire;
     if (stage == ready && (++place.unwanted_wakes_ > most_wakes || place.has_died_ ||
-                           place.started_->library.is_lost())) {
+                           place.started_->library.is_lost() || place.started_->type != place.type_)) {
       place.law_ = nullptr;
       place.stage_ = retired;
       wake_.post();
     }
   }
   return has_changed;
+}
+
+void LibraryKeeper::follow(const NodeConfig& unit) {
+  if (unit.type == options_.type) return;
+  for (OnDemandLaw& place : places_) {
+    place.type_ = unit.type;
+    place.law_ = nullptr;
+  }
+  const std::scoped_lock lock{mutex_};
+  options_.ratings = unit.ratings;
+  options_.signals = unit.signals;
+  options_.type = unit.type;
 }
 
 // ---- The second thread ----
@@ -99,6 +111,7 @@ LibraryKeeper::LibraryKeeper(std::filesystem::path folder, int server, HostOptio
       owner_(std::move(owner)),
       places_(limits::laws - linked_laws().size()) {
   for (OnDemandLaw& place : places_) {
+    place.type_ = options_.type;
     place.wake_ = &wake_;
     place.needs_update_ = &needs_update_;
     hosted_.push_back({Hash{}, &place, largest_checkpoint_bytes});
@@ -182,10 +195,13 @@ void LibraryKeeper::tend(OnDemandLaw& place) {
 // Offers the library or withdraws it, by how that went.
 std::unique_ptr<OnDemandLaw::StartedLibrary> LibraryKeeper::start(OnDemandLaw& place) {
   if (!place.installed_) return nullptr;
+  std::unique_lock lock{mutex_};
+  const HostOptions options = options_;
+  lock.unlock();
   std::unique_ptr<OnDemandLaw::StartedLibrary> started;
   try {
     started = std::make_unique<OnDemandLaw::StartedLibrary>(server_, place.installed_->fingerprint,
-                                                            options_);
+                                                            options);
     place.failure_.clear();
   } catch (const std::exception& error) {
     if (std::exchange(place.failure_, error.what()) != error.what()) {
@@ -202,7 +218,7 @@ std::unique_ptr<OnDemandLaw::StartedLibrary> LibraryKeeper::start(OnDemandLaw& p
 // The replica resets or restores the law before it steps it.
 OnDemandLaw::StartedLibrary::StartedLibrary(int server, Hash fingerprint,
                                             const HostOptions& options)
-    : library(server, fingerprint, options), law(library, options.cycle) {
+    : library(server, fingerprint, options), law(library, options.cycle), type(options.type) {
   library.call(start_up_records(options.ratings, options.cycle, 1, &options.signals), {});
   library.run_in_real_time();
 }

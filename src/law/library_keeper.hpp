@@ -9,12 +9,14 @@
 
 #include <atomic>
 #include <thread>
+#include <mutex>
 
 #include "core/law/library_law.hpp"
 #include "core/unit/state_machine.hpp"
 #include "law/hosted_library.hpp"
 #include "law/installed_libraries.hpp"
 #include "os/realtime.hpp"
+#include "core/wire/keys.hpp"
 
 namespace tidal::law {
 
@@ -41,6 +43,7 @@ class OnDemandLaw final : public RunningLaw {
 
     HostedLibrary library;
     LibraryLaw law;
+    TypeTag type;
   };
 
   std::atomic<LibraryStage> stage_ = LibraryStage::idle;
@@ -55,6 +58,7 @@ class OnDemandLaw final : public RunningLaw {
   // Of the cycle's thread. A library that is started again has lost its state, so `law_` stays null
   // until the replica has given it one.
   RunningLaw* law_ = nullptr;
+  TypeTag type_{};  // a library that was started for another is never ready
   int unwanted_wakes_ = 0;
   os::Semaphore* wake_ = nullptr;
   std::atomic<bool>* needs_update_ = nullptr;
@@ -72,10 +76,12 @@ class LibraryKeeper {
   LibraryKeeper(std::filesystem::path folder, int server, HostOptions options, std::string owner);
   ~LibraryKeeper();
 
-  // These two are for the cycle's thread. Call `update` between wakes. It returns whether the
+  // These three are for the cycle's thread. Call `update` between wakes. It returns whether the
   // fingerprints have changed.
   [[nodiscard]] std::span<const HostedLaw> laws() const { return hosted_; }
   bool update();
+  // Ends the libraries that were started for another type, and starts later ones for this.
+  void follow(const NodeConfig& unit);
 
  private:
   void serve();
@@ -86,6 +92,7 @@ class LibraryKeeper {
   std::atomic<bool> needs_update_ = false;  // so that a replica with no library reads nothing else
   std::filesystem::path folder_;
   int server_;
+  std::mutex mutex_;  // guards `options_`. It is held only to copy them
   HostOptions options_;
   std::string owner_;
   std::vector<OnDemandLaw> places_;

@@ -42,15 +42,32 @@ LibraryServer::~LibraryServer() {
   thread_.join();
 }
 
+void LibraryServer::add_type(const TurbineType& type) {
+  HostOptions options = options_;
+  options.ratings = type.ratings;
+  options.signals = table_of(type.signals);
+  options.type = type.tag();
+  const std::scoped_lock lock{mutex_};
+  by_type_.try_emplace(options.type, options);
+}
+
+// A copy for a type that this server lacks is refused, since its identity differs.
+HostOptions LibraryServer::options_for(TypeTag type) const {
+  const std::scoped_lock lock{mutex_};
+  const auto found = by_type_.find(type);
+  return found != by_type_.end() ? found->second : options_;
+}
+
 void LibraryServer::serve() {
-  std::map<Hash, ServedLaw> laws;
+  std::map<LawAndType, ServedLaw> laws;
   for (pollfd asked{own_end_.number(), POLLIN}; (asked.revents & POLLHUP) == 0;) {
     if (const std::optional<CopyRequest> request = receive_request(asked.fd)) {
-      laws[Hash{request->law.fingerprint}].waiting.push_back({*request});
+      const LawAndType wanted{Hash{request->law.fingerprint}, static_cast<TypeTag>(request->law.type)};
+ laws[wanted].waiting.push_back({*request});
     }
     bool is_busy = false;
-    for (auto& [fingerprint, law] : laws) {
-      tend(fingerprint, law);
+    for (auto& [wanted, law] : laws) {
+      tend(wanted, law);
       is_busy = is_busy || !law.waiting.empty();
     }
     std::erase_if(
@@ -60,7 +77,7 @@ void LibraryServer::serve() {
   }
 }
 
-void LibraryServer::tend(Hash fingerprint, ServedLaw& law) const try {
+void LibraryServer::tend(LawAndType wanted, ServedLaw& law) const try {
   const TrueTime now = os::true_now();
   if (!law.started || !law.started->has_unread_requests()) law.caught_up_at = now;
   const bool is_stuck = now - law.caught_up_at > options_.patience;
@@ -68,7 +85,7 @@ void LibraryServer::tend(Hash fingerprint, ServedLaw& law) const try {
   if (law.waiting.empty()) return;
   if (!law.started) {
     if (!law.starting.valid()) {
-      law.starting = std::async(std::launch::async, &LibraryServer::start, this, fingerprint);
+      law.starting = std::async(std::launch::async, &LibraryServer::start, this, wanted);
     }
     if (law.starting.wait_for(0s) != std::future_status::ready) return;
     law.started = law.starting.get();
@@ -81,12 +98,12 @@ void LibraryServer::tend(Hash fingerprint, ServedLaw& law) const try {
   law.waiting.clear();
 }
 
-std::unique_ptr<HostedLibrary> LibraryServer::start(Hash fingerprint) const {
-  const std::optional<InstalledLibrary> installed = find_library(folder_, fingerprint);
+std::unique_ptr<HostedLibrary> LibraryServer::start(LawAndType wanted) const {
+  const std::optional<InstalledLibrary> installed = find_library(folder_, wanted.first);
   if (!installed) throw InputError("it is no longer in " + folder_.string() + "; install it again");
   const LawFiles files = installed->files();
   if (!installed->sync()) os::fail_to("sync " + installed->folder.string(), "check its disk");
-  return std::make_unique<HostedLibrary>(files, options_);
+  return std::make_unique<HostedLibrary>(files, options_for(wanted.second));
 }
 
 }  // namespace tidal::law

@@ -1,4 +1,5 @@
-// Starts each DISCON library once for all the replicas of a host. It is part of their supervisor.
+// Starts each DISCON library once for all the replicas of a host that have one type of turbine. It is
+// part of their supervisor.
 //
 // ROSCO spends 30 to 75 ms on parsing its settings, and a host may have hundreds of replicas. So
 // the first request for a law starts a *template*: a process that has started the library up, and
@@ -15,6 +16,7 @@
 #include <future>
 #include <map>
 #include <thread>
+#include <mutex>
 
 #include "law/copy_request.hpp"
 #include "law/hosted_library.hpp"
@@ -28,10 +30,15 @@ class LibraryServer {
                 const std::vector<os::Core>& cores = os::allowed_cores());
   ~LibraryServer();
 
+  // Replicas may from now on ask for a library that has been shown this type at start-up.
+  void add_type(const TurbineType& type);
+
   // Where replicas send their requests.
   [[nodiscard]] int socket() const { return replicas_end_.number(); }
 
  private:
+  using LawAndType = std::pair<Hash, TypeTag>;
+
   struct WaitingRequest {
     CopyRequest request;
     os::Descriptor mailbox{request.descriptors.mailbox};
@@ -46,11 +53,14 @@ class LibraryServer {
   };
 
   void serve();
-  void tend(Hash fingerprint, ServedLaw& law) const;
-  [[nodiscard]] std::unique_ptr<HostedLibrary> start(Hash fingerprint) const;
+  void tend(LawAndType wanted, ServedLaw& law) const;
+  [[nodiscard]] std::unique_ptr<HostedLibrary> start(LawAndType wanted) const;
+  [[nodiscard]] HostOptions options_for(TypeTag type) const;
 
   std::filesystem::path folder_;
   HostOptions options_;
+  mutable std::mutex mutex_;  // guards `by_type_`
+  std::map<TypeTag, HostOptions> by_type_;
   os::Descriptor own_end_;
   os::Descriptor replicas_end_;
   std::thread thread_;

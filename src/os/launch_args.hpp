@@ -61,16 +61,20 @@ class SharedArgs {
       units_.reserve(most_units);
     }
 
-    void update(auto& node) {
+    // Returns whether it has.
+    bool update(auto& node) {
       const Version version = shared_args_.version();
-      if (version == seen_ || version % 2 != 0) return;
+      if (version == seen_ || version % 2 != 0) return false;
       shared_args_.copy_configs_of(self_, units_);
       std::atomic_thread_fence(std::memory_order_acquire);
-      if (shared_args_.version() != version) return;  // that copy may be torn
+      if (shared_args_.version() != version) return false;  // that copy may be torn
       is_withdrawn_ = units_.empty();
       if (!is_withdrawn_) node.relink(std::span<const NodeConfig>{units_});
       seen_ = version;
+      return true;
     }
+    void forget() { seen_ = 0; }  // so the next update passes even an old version
+    [[nodiscard]] std::span<const NodeConfig> units() const { return units_; }  // just after that
 
     void add_to(auto& working_set) const { working_set.add(&shared_args_.header()); }
 

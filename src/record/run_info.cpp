@@ -51,11 +51,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timing, cycle, slot, clock_bound, network_del
                                    drift_ppm, horizon_cycles, ride_through)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Ratings, power_w, speed_urad_s, lowest_speed_urad_s,
                                                 torque_nm, pitch_rate_deg_s, gear_ratio, radius_m,
-                                                inertia_kg_m2, pitch_bandwidth_hz, efficiency)
+                                                inertia_kg_m2, pitch_bandwidth_hz, efficiency, density_kg_m3, cut_in_m_s, cut_out_m_s, best_power_coefficient, best_tip_speed_ratio, gearbox_efficiency)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ResourceUse, controller_cores, plant_cores,
                                                 gateway_cores, controller_pss_kib, steal_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SignalScale, name, unit, counts_per_unit, min, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SignalCatalog, inputs, outputs, faults)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TurbineType, name, ratings, signals)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportPeriod, ordered, ramped, limit_w)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, name, commit, seed, kind, hosts, spares, spare_after,
                                    timing, phases, added_turbines, born_stopped, retired_turbines,
@@ -98,6 +99,19 @@ nlohmann::json parse_without_stray_fractions(std::istream& file) {
   });
 }
 
+bool is_possible(const TurbineType& type) {
+  return is_possible(type.ratings) && type.signals.all_inputs() <= max_input_signals &&
+         type.signals.outputs.size() <= max_output_signals - standard_output::count;
+}
+
+void add_type(RunInfo& info, const TurbineType& type) {
+  const auto is_alike = [&](const auto& other) {
+    return other.ratings == type.ratings && other.signals == type.signals;
+  };
+  if (!is_alike(info) && std::ranges::none_of(info.other_types, is_alike))
+    info.other_types.push_back(type);
+}
+
 bool is_possible(const RunInfo& info) {
   using Retired = decltype(info.retired_turbines)::value_type;
   const Timing& timing = info.timing;
@@ -112,9 +126,8 @@ bool is_possible(const RunInfo& info) {
          std::ranges::all_of(info.retired_turbines, is_a_time, &Retired::second) &&
          std::ranges::all_of(info.export_periods, is_a_time, &ExportPeriod::ordered) &&
          std::ranges::all_of(info.export_periods, is_a_time, &ExportPeriod::ramped) &&
-         is_a_time(info.judged_from) && is_a_time(info.judged_until) && is_possible(info.ratings) &&
-         info.signals.all_inputs() <= max_input_signals &&
-         info.signals.outputs.size() <= max_output_signals - standard_output::count;
+         is_a_time(info.judged_from) && is_a_time(info.judged_until) && is_possible(TurbineType{info.ratings, info.signals}) &&
+ std::ranges::all_of(info.other_types, [](const auto& type) { return is_possible(type); });
 }
 
 constexpr std::array files_of_a_run = {
@@ -161,6 +174,7 @@ RunInfo describe_run(std::string name, RunKind kind, const Schedule& schedule) {
                .timing = schedule.config.timing,
                .ratings = schedule.config.types.own().ratings,
                .signals = schedule.config.types.own().signals};
+  for (const TurbineType& type : schedule.config.types.all) add_type(info, type);
   for (const UnitPlan& unit : schedule.units) info.phases.push_back(unit.phase);
   for (std::size_t first = 0; first < schedule.units.size(); first += info.group_sizes.back()) {
     info.group_sizes.push_back(schedule.units[first].group.size);
@@ -180,9 +194,23 @@ RunInfo describe_run(std::string name, RunKind kind, const Schedule& first, cons
   return info;
 }
 
+RunTypes::RunTypes(const RunInfo& info) {
+  const TurbineType own{info.ratings, info.signals};
+  own_ = by_tag_.emplace(own.tag(), own).first->first;
+  for (const TurbineType& type : info.other_types) by_tag_.emplace(type.tag(), type);
+}
+
+void keep_earlier_types(RunInfo& info, const std::filesystem::path& run) try {
+  const RunTypes earlier{read_run_info(run)};
+  for (const auto& [tag, type] : earlier.all()) add_type(info, type);
+} catch (const InputError&) {
+  return;  // the folder has no run yet, or cannot say what its records were made under
+}
+
 void write_run_info(const std::filesystem::path& run, const RunInfo& info) {
   nlohmann::json json = info;
   json["format"] = oldest_format;
+  if (!info.other_types.empty()) json["other_types"] = info.other_types;
   write_text(run / "run.json", json.dump() + '\n');
 }
 
@@ -204,6 +232,7 @@ RunInfo read_run_info(const std::filesystem::path& run, RunInfoUpgrade upgrade) 
                       path.string(), written["format"].dump()));
     }
     auto info = written.get<RunInfo>();
+    if (written.contains("other_types")) written["other_types"].get_to(info.other_types);
     if (!is_possible(info)) throw refuse("describes no possible array");
     return info;
   } catch (const nlohmann::json::exception& error) {

@@ -54,7 +54,7 @@ struct RunInfo {
   std::map<TurbineId, TrueTime> retired_turbines;  // each is judged until this time
   bool sync_off = false;
   std::string law{linked_laws().front().name};  // the control law that the units started with
-  Ratings ratings;
+  Ratings ratings;  // with `signals`, the site's own type
   std::vector<ExportPeriod> export_periods;  // oldest first
 
   // Service is judged in this window, and safety wherever there are records. By default the window
@@ -68,6 +68,8 @@ struct RunInfo {
   std::optional<double> steal_percent;  // of the window, on the cores of replicas and turbines
   SignalCatalog signals{};
   std::vector<TurbineId> group_sizes{};  // in order. Empty if the run is from before groups
+  // Every other type that a turbine may have had. Each sample names its own, by the tag.
+  std::vector<TurbineType> other_types{};
 
   [[nodiscard]] bool is_experiment() const {
     return kind == RunKind::simulation || kind == RunKind::drill;
@@ -78,6 +80,26 @@ struct RunInfo {
     return group_sizes.empty() ? phases.size() : group_sizes.size();
   }
 };
+
+// The types of a run, by their tags.
+class RunTypes {
+ public:
+  explicit RunTypes(const RunInfo& info);
+
+  // Records from before there were tags are of the site's own type.
+  [[nodiscard]] const TurbineType& of(TypeTag tag) const {
+    const auto found = by_tag_.find(tag);
+    return found != by_tag_.end() ? found->second : by_tag_.at(own_);
+  }
+  [[nodiscard]] const std::map<TypeTag, TurbineType>& all() const { return by_tag_; }
+
+ private:
+  TypeTag own_{};
+  std::map<TypeTag, TurbineType> by_tag_;
+};
+
+// Adds the types that the run in this folder has had so far, since its records may be of those.
+void keep_earlier_types(RunInfo& info, const std::filesystem::path& run);
 
 // The range of true times and durations that a run may contain: 18 years either way, so that a
 // reader can add several without overflow.

@@ -354,10 +354,15 @@ WrittenSite init_site(const fs::path& site, const std::optional<NewSite>& new_si
                      MissingMaps::allowed);
   write_keyrings(site, schedule, site_keys_of(site));
   written.schedule_changed = deployed && takes_a_stop(*deployed, schedule.config);
-  written.is_uprated = deployed && (schedule.config.types.own().ratings.power_w >
-                                        deployed->types.own().ratings.power_w ||
-                                    schedule.config.types.own().ratings.speed_urad_s >
-                                        deployed->types.own().ratings.speed_urad_s);
+  if (deployed) {
+    const TurbineTypes& types = schedule.config.types;
+    written.retyped = retyped(deployed->types, types, deployed->turbines_in_service());
+    written.is_uprated = std::ranges::any_of(written.retyped, [&](TurbineId turbine) {
+      const Ratings& before = deployed->types.of(turbine).ratings;
+      const Ratings& after = types.of(turbine).ratings;
+      return after.power_w > before.power_w || after.speed_urad_s > before.speed_urad_s;
+    });
+  }
   if (deployed) written.former_gateways = former_gateways(*deployed, schedule.config);
   for (const std::string& address : written.machines) {
     write_private_file(machine_folder(site, address) / site_config_name, text);

@@ -198,8 +198,7 @@ constexpr Duration wait_for_port = 100ms;
 }  // namespace
 
 PlanVersion PlanVersion::of(const Schedule& schedule) {
-  const Hash first_plan = plan(after_stages(schedule.config, 0)).fingerprint;
-  return {hash_of(std::array{first_plan, hash_of(schedule.config.types.own().tag())}),
+  return {plan(after_stages(schedule.config, 0)).fingerprint,
           static_cast<std::uint16_t>(config_version(schedule.config))};
 }
 

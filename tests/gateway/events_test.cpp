@@ -64,7 +64,7 @@ class EventExtraction : public testing::Test {
   Gateway gateway{gateway_node_config_of(0, Rig::schedule(), Rig::site_key, os::installed_laws()),
                   Incarnation{77}};
   EventExtractor extractor;
-  History history{"", most_signals()};
+  History history{"", one_type({}, most_signals())};
   bool takes_commands = true;
 };
 

@@ -76,7 +76,7 @@ class FakeGateway {
       return respond(
           json_response(to_json(Cycles{10ms, {Cycle{1000}}, {{StopId{7}, Cycle{990}}}})));
     }
-    const Submission submission = parse_setpoints(request.body, {1}, reference_model);
+    const Submission submission = parse_setpoints(request.body, {1}, {});
     if (++submissions_ == 1) first_submission_.set_value(submission);
     const Result saved{submission.label.value().id, {{.outcome = RequestOutcome::saved}}};
     if (manner_ == Manner::saves || manner_ == Manner::only_saves)

@@ -12,7 +12,7 @@ using testing::ThrowsMessage;
 
 auto rated(auto parse) {
   return [=](std::string_view body, const TurbineNumbers& turbines) {
-    return parse(body, turbines, reference_model);
+    return parse(body, turbines, TurbineTypes{});
   };
 }
 
@@ -78,7 +78,7 @@ TEST(Bodies, CarryAllThatAClientSubmits) {
   const Submission sent{{3, 0},
                         {0, 400'000, false},
                         RequestLabel{RequestId{~0ULL}, {Cycle{1ULL << 33U}, Cycle{7}}, true}};
-  const Submission read = parse_setpoints(to_json(sent), {4}, reference_model);
+  const Submission read = parse_setpoints(to_json(sent), {4}, {});
   EXPECT_EQ(read.turbines, sent.turbines);
   EXPECT_EQ(read.change, sent.change);
   EXPECT_EQ(read.label.value().id, sent.label->id);

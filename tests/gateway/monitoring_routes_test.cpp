@@ -141,7 +141,7 @@ TEST_F(MonitoringApi, CountsARetiredTurbineNowhereAndClearsItsAlarms) {
       Json::parse(*call("POST", "curtail", R"({"turbines":[1],"percent":5})").body);
   EXPECT_EQ(refused["results"][0]["reason"], "retired");
   EXPECT_EQ(parse_curtailment(R"({"turbines":"all","percent":5})", gateway.view().numbers(),
-                              reference_model)
+                              {})
                 .turbines,
             std::vector<TurbineId>{0});
 }

@@ -223,7 +223,7 @@ Result submit_amid_expiries(const Change& change, int expiries, std::vector<Subm
       return respond(json_response(R"({"cycle_us": 10000, "cycles": [1000, 1000]})"));
     }
     Result result =
-        unsent(received.emplace_back(parse_setpoints(request.body, {2}, reference_model)),
+        unsent(received.emplace_back(parse_setpoints(request.body, {2}, {})),
                RequestOutcome::saved, {});
     if (expiries-- > 0) result.turbines.back() = {1, RequestOutcome::refused, Reason::expired};
     respond(json_response(to_json(result), status_of(result)));
@@ -267,7 +267,7 @@ TEST(AClient, OrdersATurbineThatTheArrayHasJustGained) {
       return respond(json_response(has_grown ? R"({"cycle_us": 10000, "cycles": [1000, 1000]})"
                                              : R"({"cycle_us": 10000, "cycles": [1000]})"));
     }
-    const Submission received = parse_setpoints(request.body, {2}, reference_model);
+    const Submission received = parse_setpoints(request.body, {2}, {});
     respond(json_response(to_json(unsent(received, RequestOutcome::saved, {}))));
   };
   asio::io_context io;

@@ -22,6 +22,7 @@
 #include "site/secrets.hpp"
 #include "site/supervisor/data_folder.hpp"
 #include "site/supervisor/supervisor.hpp"
+#include "apps/cli/first_laws.hpp"
 
 namespace tidal {
 namespace {
@@ -217,6 +218,9 @@ class RunningShare {
       text = read_text_file(config_file_);
       const SiteConfig site = parse_config(text, config_file_);
       require_successor(launch_.schedule.config, site.array);
+      const bool has_new_types = site.array.types != launch_.schedule.config.types;
+      if (has_new_types && !launch_.share.hosts.empty())
+        require_first_laws(config_file_, launch_.laws);
       require_same_files(first_site_.files, site.files);
       for (const std::uint16_t plant : launch_.share.plants) {
         if (site.is_real.at(plant) == launch_.is_real[plant]) continue;
@@ -240,6 +244,7 @@ class RunningShare {
       launch_.keyring = std::move(keyring);
       publish();
       log_line(is_new_plan  ? "The new plan is in force."
+ : has_new_types ? "The new types are in force."
                : is_renamed ? "The new names are in force."
                             : "The new keyring is in force.");
     } catch (const InputError& error) {
@@ -294,6 +299,7 @@ class RunningShare {
       for (const TurbineId turbine : launch_.schedule.config.retired_turbines) {
         info.retired_turbines[turbine] = os::true_now();
       }
+      keep_earlier_types(info, launch_.run);
       if (os::is_initialized(launch_.data)) write_run_info(launch_.run, info);
     } catch (const InputError& error) {
       log_line(error.what());  // a full disk must stop no turbine

@@ -183,10 +183,9 @@ bool roll_out_law(gateway::Client& client, const std::string& law, std::vector<T
 // A law whose results depend on its process, for example on an address, looks deterministic within
 // one process. So its fingerprint here is also compared with the one in tidal-controller.
 lab::LawTrial try_here_and_in_a_controller(const InstalledLaw& law, const InstalledLaw& in_service,
-                                           const Timing& timing, const Ratings& ratings,
-                                           const SignalCatalog& signals) {
+                                           const Timing& timing, const TurbineType& type) {
   show_progress("trying the law on the simulated rotor", 0);
-  lab::LawTrial trial = lab::try_law(law, in_service, timing, ratings, table_of(signals));
+  lab::LawTrial trial = lab::try_law(law, in_service, timing, type.ratings, table_of(type.signals));
   clear_progress();
   const gateway::BuildFacts controller =
       gateway::target_build_in(os::program_folder(), {}).controller;
@@ -198,8 +197,7 @@ lab::LawTrial try_here_and_in_a_controller(const InstalledLaw& law, const Instal
 
 // Under the array's own timing and ratings, beside the law that most of its turbines run. If that
 // is a library, it is tried beside the build's first law.
-lab::LawTrial try_for_array(const std::string& name, gateway::Client& client) {
-  const auto service = gateway::laws_from(gateway::body_of(client.get(gateway::laws_path)));
+lab::LawTrial try_for_array(const std::string& name, const gateway::LawsInService& service, const TurbineType& type) {
   if (tidal::find_law(os::installed_laws(), name) == nullptr &&
       std::ranges::count(service.laws, name, &gateway::LawFacts::name) > 0) {
     throw InputError(
@@ -208,7 +206,7 @@ lab::LawTrial try_for_array(const std::string& name, gateway::Client& client) {
   const InstalledLaw* most_used = tidal::find_law(os::installed_laws(), service.most_used().name);
   return try_here_and_in_a_controller(os::installed_law(name),
                                       most_used != nullptr ? *most_used : os::installed_laws()[0],
-                                      service.timing, service.ratings, service.signals);
+                                      service.timing, type);
 }
 
 law::FileSource files_of(const law::InstalledLibrary& library) {
@@ -259,6 +257,7 @@ struct LawTestFlags {
   std::string against{linked_laws().front().name};
   std::optional<std::string> config;
   std::optional<std::string> input;
+  std::string type;
   std::string out = "law-test.html";
   GatewayFlags gateway;
 };
@@ -278,20 +277,18 @@ void test_law(const LawTestFlags& flags, bool asks_array) {
   lab::LawTrial trial;
   if (asks_array) {
     gateway::Client client = flags.gateway.connect();
-    if (library) {
-      const auto array = gateway::laws_from(body_of(client.get(gateway::laws_path)));
-      return print_trial(flags.law,
-                         try_library_at(array.timing, array.ratings, array.signals, library));
-    }
-    trial = try_for_array(flags.law, client);
+    const auto array = gateway::laws_from(body_of(client.get(gateway::laws_path)));
+    const TurbineType& type = chosen_type(array.types, flags.type, array.in_service);
+    if (library) return print_trial(flags.law, try_library_at(array.timing, type, library));
+    trial = try_for_array(flags.law, array, type);
   } else {
     const ArrayConfig site = flags.config ? read_config(*flags.config).array : ArrayConfig{};
+    const TurbineType& type = chosen_type(site.types, flags.type, site.turbines_in_service());
     if (library)
-      return print_trial(flags.law, try_library_at(site.timing, site.types.own().ratings,
-                                                   site.types.own().signals, library));
+      return print_trial(flags.law, try_library_at(site.timing, type, library));
     trial = try_here_and_in_a_controller(os::installed_law(flags.law),
                                          os::installed_law(flags.against), site.timing,
-                                         site.types.own().ratings, site.types.own().signals);
+                                         type);
   }
   write_text(flags.out, lab::trial_html(trial));
   fmt::print("{}The plots are in {}.\n", lab::trial_table(trial), flags.out);
@@ -306,6 +303,7 @@ void add_law_test(CLI::App& command) {
   command.add_option("--out", flags->out, "Where the plots go")
       ->type_name("FILE")
       ->capture_default_str();
+  add_type_option(command, flags->type);
   flags->gateway.add_to(command);
   command.remove_option(command.get_option("--json"));
   const auto offline = [](CLI::Option* option) { return option->excludes("--dir", "--gateway"); };
@@ -340,14 +338,19 @@ void add_law_rollout(CLI::App& command) {
     const std::vector<TurbineId> turbines = flags->order.turbines(client);
     const auto library =
         law::find_library(flags->order.folder() / law::laws_folder_name, flags->law);
-    const auto array = library ? await_listing(*library, client) : gateway::LawsInService{};
+    auto array = library ? await_listing(*library, client) : gateway::LawsInService{};
     if (!flags->untested) {
-      const std::optional<std::string> refusal =
-          library ? try_library_at(array.timing, array.ratings, array.signals, files_of(*library))
-                        .refusal
-                  : try_for_array(flags->law, client).refusal;
-      if (refusal) fmt::print(stderr, "{} is refused: {}\n", flags->law, *refusal);
-      fail_unless(!refusal);
+      if (!library) array = gateway::laws_from(body_of(client.get(gateway::laws_path)));
+      for (const TurbineType* type : array.types.among(turbines)) {
+        const std::optional<std::string> refusal =
+            library ? try_library_at(array.timing, *type, files_of(*library)).refusal
+                    : try_for_array(flags->law, array, *type).refusal;
+        if (!refusal) continue;
+        const std::string which = array.types.all.size() > 1 ? " for " + type->name : "";
+        fmt::print(stderr, "{} is refused{}: {}
+", flags->law, which, *refusal);
+        fail_unless(false);
+      }
     }
     fail_unless(roll_out_law(client, flags->law, turbines, flags->order));
   });

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 #include <thread>
+#include <fmt/ranges.h>
 
 #include "apps/cli/gateway_flags.hpp"
 #include "client/terminal.hpp"
@@ -46,22 +47,21 @@ bool is_soon_forgotten(const law::InstalledLibrary& library, gateway::Client cli
   return false;
 }
 
-law::HostOptions host_options(const Timing& timing, const Ratings& ratings,
-                              const SignalCatalog& signals) {
+law::HostOptions host_options(const Timing& timing, const TurbineType& type) {
   return {.programs = os::program_folder(),
-          .ratings = ratings,
+          .ratings = type.ratings,
           .cycle = timing.cycle,
-          .signals = table_of(signals)};
+          .signals = table_of(type.signals)};
 }
 
 // What a library reads at start-up may depend on what it is told of the turbine. A folder in which
 // `tidal up` has yet to run has no config.
-law::HostOptions host_options_at(const std::filesystem::path& site) {
+law::HostOptions host_options_at(const std::filesystem::path& site, const std::string& type) {
   ArrayConfig array;
   for (const char* name : {up_config_name, site_config_name}) {
     if (exists(site / name)) array = read_config(site / name).array;
   }
-  return host_options(array.timing, array.types.own().ratings, array.types.own().signals);
+  return host_options(array.timing, chosen_type(array.types, type, {}));
 }
 
 void report(const GatewayFlags& flags, std::string_view done,
@@ -81,15 +81,17 @@ void add_law_install(CLI::App& command) {
     std::string name;
     std::string library;
     std::string input;
+    std::string type;
     GatewayFlags site;
   };
   const auto flags = std::make_shared<LawInstallFlags>();
   command.add_option("name", flags->name, "What to call the law")->type_name("NAME")->required();
   command.add_option("library", flags->library, "It exports DISCON")->type_name("FILE")->required();
   command.add_option("--input", flags->input, "Its input file")->type_name("FILE")->required();
+  add_type_option(command, flags->type);
   flags->site.add_to(command);
   for (CLI::Option* option : command.get_options()) {
-    const std::set<std::string> kept{"name", "library", "input", "dir", "json", "help"};
+    const std::set<std::string> kept{"name", "library", "input", "type", "dir", "json", "help"};
     if (!kept.contains(option->get_single_name())) command.remove_option(option);
   }
   command.callback([flags] {
@@ -99,7 +101,7 @@ void add_law_install(CLI::App& command) {
     }
     try {
       const law::LawFiles files =
-          law::gather_files(flags->library, flags->input, host_options_at(site));
+          law::gather_files(flags->library, flags->input, host_options_at(site, flags->type));
       report(flags->site, "Installed",
              law::install_library(site / law::laws_folder_name, flags->name, files));
     } catch (const law::LibraryRefused& refusal) {
@@ -137,11 +139,25 @@ void add_law_remove(CLI::App& command) {
   });
 }
 
-law::LibraryTrial try_library_at(const Timing& timing, const Ratings& ratings,
-                                 const SignalCatalog& signals, const law::FileSource& files) {
+const TurbineType& chosen_type(const TurbineTypes& types, const std::string& name,
+                               std::span<const TurbineId> turbines) {
+  const std::vector<const TurbineType*> used = types.among(turbines);
+  if (name.empty() && used.size() <= 1) return used.empty() ? types.own() : *used.front();
+  if (const TurbineType* found = types.named(name)) return *found;
+  std::vector<std::string> names(types.all.size());
+  std::ranges::transform(types.all, names.begin(), &TurbineType::name);
+  throw InputError(fmt::format("give --type one of the site's types: {}", fmt::join(names, ", ")));
+}
+
+void add_type_option(CLI::App& command, std::string& name) {
+  command.add_option("--type", name, "The type of turbine that it is for, if the site has several")
+      ->type_name("NAME");
+}
+
+law::LibraryTrial try_library_at(const Timing& timing, const TurbineType& type, const law::FileSource& files) {
   show_progress("trying the library on the simulated rotor", 0);
   law::LibraryTrial trial = law::try_library(
-      files, {host_options(timing, ratings, signals), timing.slot / lab::steps_per_slot});
+      files, {host_options(timing, type), timing.slot / lab::steps_per_slot});
   clear_progress();
   return trial;
 }

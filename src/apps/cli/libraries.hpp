@@ -11,7 +11,11 @@ namespace tidal {
 void add_law_install(CLI::App& command);
 void add_law_remove(CLI::App& command);
 
-law::LibraryTrial try_library_at(const Timing& timing, const Ratings& ratings,
-                                 const SignalCatalog& signals, const law::FileSource& files);
+// The type of this name or, with no name, the only one that these turbines have. Throws InputError.
+const TurbineType& chosen_type(const TurbineTypes& types, const std::string& name,
+                               std::span<const TurbineId> turbines);
+void add_type_option(CLI::App& command, std::string& name);
+
+law::LibraryTrial try_library_at(const Timing& timing, const TurbineType& type, const law::FileSource& files);
 
 }  // namespace tidal

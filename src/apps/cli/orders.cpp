@@ -97,11 +97,13 @@ struct SeenFlags {
 
 // Exits with 1 unless the change is saved.
 void submit_order(const OrderFlags& flags, const Change& change, const SeenFlags& seen = {},
-                  std::optional<StopCause> cause = {}, GatewaySet left_out = {}) {
+                  std::optional<StopCause> cause = {}, GatewaySet left_out = {},
+ const std::function<void(gateway::Submission&)>& complete = {}) {
   // A submission finds the best gateway itself, and a stop must not wait for one that hangs.
   gateway::Client client{flags.access()};
   const auto submit_to = [&](const std::vector<TurbineId>& turbines) {
     gateway::Submission submission{turbines, change};
+    if (complete) complete(submission);
     submission.cause = cause;
     submission.left_out = left_out;
     if (seen.revision) submission.seen.assign(turbines.size(), Revision{*seen.revision});
@@ -124,10 +126,10 @@ void submit_order(const OrderFlags& flags, const Change& change, const SeenFlags
   if (!added) throw std::runtime_error(OrderFlags::additions_are_unknown);
 }
 
-Ratings fetch_ratings(const GatewayFlags& flags) {
+gateway::Summary fetch_summary(const GatewayFlags& flags) {
   const auto summary = gateway::summary_from(body_of(flags.connect().get(gateway::summary_path)));
   if (!summary || summary->turbines == 0) throw InputError(gateway::not_a_gateway);
-  return summary->ratings;
+  return *summary;
 }
 
 struct SetFlags {
@@ -142,7 +144,7 @@ struct SetFlags {
 constexpr double urad_per_rad = 1e6;
 
 Change change_of(const SetFlags& flags) {
-  const Ratings rated = flags.power_w || flags.speed_rad_s ? fetch_ratings(flags.order) : Ratings{};
+  const Ratings rated = flags.power_w || flags.speed_rad_s ? fetch_summary(flags.order).ratings : Ratings{};
   const auto rounded = [](double value) { return static_cast<std::int32_t>(std::lround(value)); };
   Change change;
   if (flags.power_w) {
@@ -189,13 +191,16 @@ void add_curtail_command(CLI::App& app) {
   CLI::App* command =
       app.add_subcommand("curtail", "Limit the power of every turbine, or of those named");
   add_quantity_option(*command, "percent,--percent", flags->percent, {"%", 0, 100, "%"},
-                      "Of rated power; 100 lifts the limit")
+                      "Of each one's rated power; 100 lifts the limit")
       ->default_str("")
       ->required();
   command->footer("Example: tidal curtail 60");
   flags->order.add_with_turbines_to(*command, OrderFlags::NoTurbine::means_all);
   command->callback([flags] {
-    submit_order(flags->order, gateway::curtailment(flags->percent, fetch_ratings(flags->order)));
+    const gateway::Summary summary = fetch_summary(flags->order);
+    submit_order(flags->order, {}, {}, {}, {}, [&](gateway::Submission& order) {
+      gateway::curtail(order, flags->percent, *summary.types);
+    });
   });
 }
 

@@ -15,6 +15,7 @@
 #include "site/doctor.hpp"
 #include "site/init.hpp"
 #include "site/keys.hpp"
+#include "apps/cli/first_laws.hpp"
 
 namespace tidal {
 namespace {
@@ -107,6 +108,7 @@ void print_site(const WrittenSite& written, const InitFlags& flags) {
   if (flags.json) {
     const nlohmann::json json{{"machines", written.machines},
                               {"schedule_changed", written.schedule_changed},
+                              {"retyped", written.retyped},
                               {"uprated", written.is_uprated},
                               {"former_gateways", written.former_gateways},
                               {"missing_maps", written.missing_maps}};
@@ -119,6 +121,10 @@ void print_site(const WrittenSite& written, const InitFlags& flags) {
   if (written.schedule_changed) {
     fmt::print(
         "The schedule has CHANGED. If the array is running, stop all of it before you deploy.\n");
+  }
+  if (const std::size_t count = written.retyped.size(); count > 0) {
+    fmt::print("Turbine {}{} will STOP for other ratings or signals. No other turbine does.\n",
+               written.retyped.front(), count > 1 ? fmt::format(" and {} more", count - 1) : "");
   }
   if (written.is_uprated) {
     fmt::print(
@@ -153,6 +159,8 @@ void add_init_command(CLI::App& app) {
       "After editing DIR/array.toml, run it again with only DIR. It replaces no key.");
   command->callback([flags] {
     const bool is_new = flags->new_site.turbines > 0;
+    const std::filesystem::path site = flags->site;
+    if (!is_new && exists(site / "array.toml")) require_first_laws(site / "array.toml", site / "laws");
     print_site(init_site(flags->site, is_new ? std::optional{flags->new_site} : std::nullopt),
                *flags);
   });

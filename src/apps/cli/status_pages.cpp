@@ -420,6 +420,10 @@ std::string turbine_page(std::string_view json, const SiteNames& names) {
     text += fmt::format("to change it only as shown here: --if-revision {} --if-generation {}\n\n",
                         plain(turbine, "revision"), turbine.value("generation", ""));
   }
+  if (turbine.value("type", "default") != "default")
+    text += fmt::format("it is of the type {}\n\n", as_typed(turbine, "type"));
+  if (turbine.contains("types_differ"))
+    text += "its machines have different types for it: give them all the same config\n\n";
   if (turbine.contains("disk_failing")) text += "the plant's disk is failing\n\n";
   if (turbine.contains("export_cap_w")) {
     text += fmt::format("the export limit allows it {} kW now; its saved share is {} kW\n\n",

@@ -26,6 +26,7 @@
 #include "site/peer_probe.hpp"
 #include "site/secrets.hpp"
 #include "site/supervisor/supervisor.hpp"
+#include "apps/cli/first_laws.hpp"
 
 namespace tidal {
 namespace {
@@ -69,7 +70,7 @@ ArrayConfig fitted_config(const UpOptions& options) {
 // The turbines, machines and stages of `staged`, with all else from `settings`.
 ArrayConfig with_settings(ArrayConfig staged, const ArrayConfig& settings) {
   staged.timing = settings.timing;
-  staged.types.own().ratings = settings.types.own().ratings;
+  staged.types = settings.types;
   staged.spare_after = settings.spare_after;
   staged.turbines_per_station = settings.turbines_per_station;
   staged.link_mbit_s = settings.link_mbit_s;
@@ -123,6 +124,13 @@ SiteConfig config_to_run(const UpOptions& options) {
   SiteConfig site{fitted_config(options)};
   if (!options.no_names) site.names = demo_names(site.array.turbines, site.array.hosts.size());
   return site;
+}
+
+// No flag gives a turbine its type, so without a config it keeps the one that it had.
+TurbineTypes last_types(const fs::path& folder) {
+  if (std::error_code absent; !fs::exists(folder / up_config_name, absent)) return {};
+  TurbineTypes types = read_config(folder / up_config_name).array.types;
+  return types.all.size() > 1 ? types : TurbineTypes{};
 }
 
 // Their ports are in people's bookmarks.
@@ -297,7 +305,7 @@ bool announce(const gateway::Access& access, std::uint16_t modbus_port, const fs
   return true;
 }
 
-// Keeps the array's config in its folder, and puts in force any stage or names added to that file.
+// Keeps the array's config in its folder, and puts in force any stage, types or names in that file.
 class LiveConfig {
  public:
   LiveConfig(const fs::path& folder, const SiteConfig& site, Schedule schedule)
@@ -319,8 +327,10 @@ class LiveConfig {
       const auto [next, files, names, is_real] = read_config(file);
       Schedule schedule = plan(next);
       const bool is_new_plan = schedule.fingerprint != schedule_.fingerprint;
-      if (!is_new_plan && names == names_) return;
+      const bool has_new_types = next.types != schedule_.config.types;
+      if (!is_new_plan && !has_new_types && names == names_) return;
       require_successor(schedule_.config, next);
+      if (has_new_types) require_first_laws(file, folder_ / law::laws_folder_name);
       const Share share = Share::entire(next);
       const auto keys = SiteKeys::read(folder_ / site_key_file_name);
       const TrueTime began = os::true_now();
@@ -329,13 +339,23 @@ class LiveConfig {
       names_ = names;
       record_retired(next, began);
       answer_for_idle_hosts();
-      log_line(is_new_plan ? "The new plan is in force." : "The new names are in force.");
+      log_line(fmt::format("The new {} in force.", is_new_plan ? "plan is" : has_new_types ? "types are" : "names are"));
+      if (has_new_types) record_types();
     } catch (const InputError& error) {
       log_line(fmt::format("Keeping the old plan: {}", error.what()));
     }
   }
 
  private:
+  // The run's records may be of any type that it has had.
+  void record_types() const try {
+    RunInfo info = describe_run("tidal up", RunKind::service, schedule_);
+    keep_earlier_types(info, folder_);
+    write_run_info(folder_, info);
+  } catch (const InputError& error) {
+    log_line(error.what());
+  }
+
   void record_retired(const ArrayConfig& config, TrueTime at) {
     for (const TurbineId turbine : config.retired_turbines) retired_.emplace(turbine, at);
   }
@@ -414,6 +434,11 @@ void run_array(const UpOptions& options) {
   os::catch_termination();
   refuse_site_folder(options.folder);
   SiteConfig site = config_to_run(options);
+  if (options.config) {
+    require_first_laws(*options.config, options.folder / law::laws_folder_name);
+  } else {
+    site.array.types = last_types(options.folder);
+  }
   std::optional<LoopbackLease> lease;
   if (!options.config)
     site.array = lease.emplace(site.array, last_gateways(options.folder)).config();
@@ -446,6 +471,7 @@ void run_array(const UpOptions& options) {
 
   fs::remove(folder / "access.json");
   RunInfo info = describe_run("tidal up", RunKind::service, launch.schedule, live.schedule());
+  keep_earlier_types(info, folder);
   info.retired_turbines = live.retired();
   info.judged_until = os::true_now();
   os::sleep_until(*info.judged_until + last_records_wait);

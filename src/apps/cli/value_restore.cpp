@@ -21,10 +21,10 @@ using Json = nlohmann::json;
 constexpr const char* needs_earlier_law =
     "it must run its earlier law to be given that law's parameters";
 
-Ratings ratings_of(gateway::Client& client) {
-  return gateway::summary_from(send_with_retries(client, "GET", gateway::summary_path).dump())
-      .value_or(gateway::Summary{})
-      .ratings;
+TurbineTypes types_of(gateway::Client& client) {
+  const auto summary =
+      gateway::summary_from(send_with_retries(client, "GET", gateway::summary_path).dump());
+  return summary ? *summary->types : TurbineTypes{};
 }
 
 void count_lock(const Json& lock, BackupCounts& counts, const gateway::Reply& reply) {
@@ -74,7 +74,7 @@ class ValueRestore {
         wanted_laws_(line.at("laws")),
         wanted_libraries_(line.value("libraries", Json::object())),
         locks_(line.at("locks")),
-        ratings_(ratings_of(client)) {
+        types_(types_of(client)) {
     present_ = values_in_force(client, present_laws_);
     if (present_.size() < wanted_.size()) {
       throw InputError(fmt::format("the backup is of {} turbines, and this array has {}",
@@ -83,7 +83,7 @@ class ValueRestore {
     for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
       if (present_[turbine] == Json::object()) wanted_[turbine] = Json::object();
       if (wanted_[turbine].is_null()) counts.left_out.insert(turbine);
-      if (wanted_[turbine].contains("setpoints")) fit_to_ratings(wanted_[turbine]["setpoints"]);
+      if (wanted_[turbine].contains("setpoints")) fit_to_ratings(wanted_[turbine]["setpoints"], types_.of(turbine).ratings);
     }
     end_state_ = wanted_;
   }
@@ -108,14 +108,14 @@ class ValueRestore {
 
  private:
   // A limit that nobody has set is the rating of its day, which may have been lowered since.
-  void fit_to_ratings(Json& setpoints) const {
+  static void fit_to_ratings(Json& setpoints, const Ratings& ratings) {
     gateway::for_each_setpoint(
         [&](const char* name, auto /*in_setpoints*/, auto /*in_change*/, auto... range) {
           if constexpr (sizeof...(range) > 0) {
             setpoints[name] = std::clamp<std::int32_t>(setpoints.at(name), range...);
           }
         },
-        ratings_);
+        ratings);
   }
 
   [[nodiscard]] Groups differing(const char* part) const {
@@ -416,7 +416,7 @@ class ValueRestore {
       try {
         submissions.push_back(body.contains("parameters")
                                   ? gateway::parse_parameters(body.dump(), numbers_)
-                                  : gateway::parse_setpoints(body.dump(), numbers_, ratings_));
+                                  : gateway::parse_setpoints(body.dump(), numbers_, types_));
       } catch (const InputError& error) {
         fmt::print(stderr, "Not restored: {}\n", error.what());
         counts_.left_out.insert(turbines.begin(), turbines.end());
@@ -433,7 +433,7 @@ class ValueRestore {
   Json wanted_laws_;  // null where the backup does not say
   Json wanted_libraries_;
   Json locks_;
-  Ratings ratings_;
+  TurbineTypes types_;
   gateway::TurbineNumbers numbers_{static_cast<TurbineId>(wanted_.size())};
   Json present_;
   Json present_laws_;

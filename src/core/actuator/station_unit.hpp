@@ -24,6 +24,8 @@ class StationUnit {
   // Returns whether it has opened a cycle.
   virtual bool advance(const Moment& moment, LocalTime due, NodeLinks& node) = 0;
 
+  // For a turbine that replaces another in a running station. No earlier row is meant for it.
+  virtual void join(const Endpoint& endpoint) = 0;
   virtual void relink(const NodeConfig& node_config) = 0;
   virtual void set_losing_records(bool losing) = 0;  // reported in samples
   [[nodiscard]] virtual std::span<const TurbineLogEntry> log_entries() const = 0;

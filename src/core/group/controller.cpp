@@ -427,7 +427,13 @@ void Controller::relink(std::span<const NodeConfig> units) {
   for (const NodeConfig& config : units) {
     Member* member = member_of(config.self.unit);
     if (member == nullptr) continue;
+    const bool is_retyped = member->origin->start.config.type != config.type;
     member->origin->start.config = config;
+    if (is_retyped && awaken(*member) != nullptr) {
+      add_to_counts(earlier_branches_, member->replica->branches());
+      member->replica.reset();
+      member->is_joining = true;
+    }
     if (awaken(*member) == nullptr) continue;
     if (use(*member, [&] { member->replica->relink(config); })) seal(*member);
   }

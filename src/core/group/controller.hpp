@@ -67,7 +67,8 @@ class Controller {
   }
   [[nodiscard]] const ArrayClock& clock() const { return clock_; }
   [[nodiscard]] const Traffic& traffic() const { return links_.traffic(); }
-  // Call between wakes. A unit that is no longer listed has been retired.
+  // Call between wakes. A unit that is no longer listed has been retired. One that has another
+  // type is built anew from its disk, as after a restart.
   void relink(std::span<const NodeConfig> units);
   // Call just before a wake, after changing the fingerprints of that unit's hosted laws.
   void on_laws_changed(TurbineId unit);

@@ -89,6 +89,14 @@ void Station::relink(std::span<const NodeConfig> units) {
   }
 }
 
+void Station::withdraw(const StationUnit& turbine) { std::erase(turbines_, &turbine); }
+
+void Station::admit(StationUnit& turbine) {
+  const auto unit_of = [](const StationUnit* each) { return each->links().unit(); };
+  turbine.join(links_.endpoint());
+  turbines_.insert(std::ranges::upper_bound(turbines_, unit_of(&turbine), {}, unit_of), &turbine);
+}
+
 void Station::set_losing_records(bool losing) {
   for (StationUnit* turbine : turbines_) turbine->set_losing_records(losing);
 }

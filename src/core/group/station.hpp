@@ -53,6 +53,10 @@ class Station {
   [[nodiscard]] const Traffic& traffic() const { return links_.traffic(); }
   // A turbine that is no longer listed has been retired, and is never woken again.
   void relink(std::span<const NodeConfig> units);
+  // These two replace a turbine between wakes, as for another type, while the others go on. The new
+  // one must have a later life than the old. Neither allocates, if the old one was withdrawn first.
+  void withdraw(const StationUnit& turbine);
+  void admit(StationUnit& turbine);
   void set_losing_records(bool losing);
   // For fault injection. If bit n is set, the group's nth unit is not given its rows.
   void lose_rows(std::uint64_t units) { units_losing_rows_ = units; }

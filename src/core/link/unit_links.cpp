@@ -23,12 +23,13 @@ Incarnation incarnation_of(Incarnation process, TurbineId unit, std::uint64_t li
   return Incarnation{std::bit_cast<std::array<std::uint64_t, 2>>(tag)[0] | 1U};
 }
 
-UnitLinks::UnitLinks(NodeId self, TurbineId unit, Incarnation process, std::span<const Peer> peers)
+UnitLinks::UnitLinks(NodeId self, TurbineId unit, Incarnation process, std::span<const Peer> peers, std::uint64_t life)
     : self_(self),
       unit_(unit),
       group_{unit},
       process_(process),
-      incarnation_(incarnation_of(process, unit, 0)) {
+      life_(life),
+      incarnation_(incarnation_of(process, unit, life)) {
   if (self.is_in_unit()) partners_.reserve(2 * limits::links);
   relink(peers);
 }

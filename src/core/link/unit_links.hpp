@@ -30,7 +30,8 @@ Incarnation incarnation_of(Incarnation process, TurbineId unit, std::uint64_t li
 class UnitLinks {
  public:
   // `self` is a part of the unit, a gateway or a monitor. The peers are those of its node.
-  UnitLinks(NodeId self, TurbineId unit, Incarnation process, std::span<const Peer> peers);
+  UnitLinks(NodeId self, TurbineId unit, Incarnation process, std::span<const Peer> peers,
+ std::uint64_t life = 0);
 
   // Applies a new plan. This does not allocate for a part of the unit.
   void relink(std::span<const Peer> peers);

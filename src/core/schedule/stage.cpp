@@ -131,11 +131,11 @@ void require_successor(const ArrayConfig& now, const ArrayConfig& next) {
     throw InputError{"the config is older than the one in force, and no stage can be taken back"};
   }
   require_same_groups(now, next);
-  if (!keeps_placement(now, next) || next.timing != now.timing || next.types != now.types ||
+  if (!keeps_placement(now, next) || next.timing != now.timing ||
       next.turbines_per_station != now.turbines_per_station ||
       next.gateways.size() != now.gateways.size()) {
     throw InputError{
-        "the config changes the timing, the ratings, the signals, the stations, the gateways or "
+        "the config changes the timing, the stations, the gateways or "
         "an earlier stage, which takes a stop of the whole array"};
   }
 }

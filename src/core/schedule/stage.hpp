@@ -43,7 +43,7 @@ std::size_t config_version(const ArrayConfig& config);
 void require_same_groups(const ArrayConfig& now, const ArrayConfig& next);
 
 // Throws InputError unless nodes that run with `now` can switch to `next` without a restart. `next`
-// may add or finish stages, and change addresses.
+// may add or finish stages, and change addresses and types.
 void require_successor(const ArrayConfig& now, const ArrayConfig& next);
 
 // Whether `next` leaves every replica and turbine of `now` with its disk, or moves it by a stage.

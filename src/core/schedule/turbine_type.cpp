@@ -1,7 +1,10 @@
 #include "core/schedule/turbine_type.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 #include "core/base/hash.hpp"
 
@@ -36,6 +39,32 @@ double TurbineType::potential_power_w(double flow_m_s) const {
   return below.power_w + share * (above->power_w - below.power_w);
 }
 
+std::optional<RatingsFault> fault_in(const Ratings& ratings) {
+  if (ratings.lowest_speed_urad_s > ratings.speed_urad_s) {
+    return {{"lowest_speed_urad_s",
+             fmt::format("is above the rated speed: lower it to {} or less", ratings.speed_urad_s)}};
+  }
+  const double needed_nm =
+      ratings.power_w / ratings.watts_per_torque_and_speed() / ratings.speed_rad_s();
+  if (std::fabs(ratings.torque_nm / needed_nm - 1) > 0.1) {
+    return {{"torque_nm",
+             fmt::format("is {}, but rated power at rated speed takes {:.0f} Nm at this gear "
+                         "ratio: check all four against the data sheet",
+                         ratings.torque_nm, needed_nm)}};
+  }
+  // The laws wait for the flow to be a tenth inside either limit.
+  if (ratings.cut_in_m_s > ratings.cut_out_m_s / 2) {
+    return {{"cut_in_m_s", fmt::format("is over half of cut_out_m_s, which is {}: check both",
+                                       ratings.cut_out_m_s)}};
+  }
+  return std::nullopt;
+}
+
+const TurbineType* TurbineTypes::named(std::string_view name) const {
+  const auto found = std::ranges::find(all, name, &TurbineType::name);
+  return found != all.end() ? &*found : nullptr;
+}
+
 std::vector<const TurbineType*> TurbineTypes::among(std::span<const TurbineId> turbines) const {
   std::vector<const TurbineType*> found(all.size());
   for (const TurbineId turbine : turbines) found[index_of(turbine)] = &of(turbine);
@@ -63,6 +92,17 @@ Ratings TurbineTypes::narrowest(std::span<const TurbineId> turbines) const {
     range.lowest_speed_urad_s = std::max(range.lowest_speed_urad_s, its.lowest_speed_urad_s);
   }
   return range;
+}
+
+std::vector<TurbineId> retyped(const TurbineTypes& before, const TurbineTypes& after,
+                               std::vector<TurbineId> turbines) {
+  std::erase_if(turbines, [&](TurbineId turbine) {
+    const TurbineType& one = before.of(turbine);
+    const TurbineType& other = after.of(turbine);
+    return (one.ratings == other.ratings && one.signals == other.signals) ||
+           one.tag() == other.tag();
+  });
+  return turbines;
 }
 
 }  // namespace tidal

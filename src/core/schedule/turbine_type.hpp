@@ -11,6 +11,7 @@
 #include <span>
 #include <string>
 #include <vector>
+#include <optional>
 
 #include "core/schedule/ratings.hpp"
 #include "core/schedule/signal_catalog.hpp"
@@ -43,6 +44,13 @@ struct TurbineType {
   friend bool operator==(const TurbineType&, const TurbineType&) = default;
 };
 
+// What is wrong with ratings that contradict each other, and which key to look at first.
+struct RatingsFault {
+  std::string_view key;
+  std::string complaint;
+};
+std::optional<RatingsFault> fault_in(const Ratings& ratings);
+
 struct TurbineTypes {
   // The first is the site's own. A turbine is of that, unless `indexes` gives it another.
   std::vector<TurbineType> all{TurbineType{}};
@@ -54,6 +62,7 @@ struct TurbineTypes {
     return turbine < indexes.size() ? indexes[turbine] : 0;
   }
   [[nodiscard]] const TurbineType& of(TurbineId turbine) const { return all[index_of(turbine)]; }
+  [[nodiscard]] const TurbineType* named(std::string_view name) const;  // null if none is
   // The types that these turbines have, each once, in the order of `all`.
   [[nodiscard]] std::vector<const TurbineType*> among(std::span<const TurbineId> turbines) const;
 
@@ -64,6 +73,10 @@ struct TurbineTypes {
 
   friend bool operator==(const TurbineTypes&, const TurbineTypes&) = default;
 };
+
+// Those of the turbines whose tags differ. They stop when the one is replaced by the other.
+std::vector<TurbineId> retyped(const TurbineTypes& before, const TurbineTypes& after,
+                               std::vector<TurbineId> turbines);
 
 inline TurbineTypes one_type(const Ratings& ratings, const SignalCatalog& signals = {}) {
   return {{TurbineType{ratings, signals}}};

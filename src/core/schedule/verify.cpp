@@ -68,15 +68,7 @@ void verify_fault_handling(const Timing& timing) {
 }
 
 void verify_ratings(const Ratings& ratings) {
-  require(ratings.lowest_speed_urad_s <= ratings.speed_urad_s,
-          "lowest_speed_urad_s is above the rated speed: lower it to {} or less",
-          ratings.speed_urad_s);
-  const double needed_nm =
-      ratings.power_w / ratings.watts_per_torque_and_speed() / ratings.speed_rad_s();
-  require(std::fabs(ratings.torque_nm / needed_nm - 1) <= 0.1,
-          "rated power at rated speed takes {:.0f} Nm at this gear ratio, but torque_nm is {}: "
-          "check all four against the data sheet",
-          needed_nm, ratings.torque_nm);
+  if (const auto fault = fault_in(ratings)) require(false, "{} {}", fault->key, fault->complaint);
 }
 
 // The planned host and, while the replica moves, the previous one.

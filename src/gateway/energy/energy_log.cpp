@@ -53,11 +53,27 @@ void EnergyLog::change(const std::function<void()>& work) try {
   throw;
 }
 
+// What a meter counted in a gap may be from before a derating, so the highest rating stays.
+void EnergyLog::follow(const TurbineTypes& types) {
+  for (const auto& [turbine, maker] : makers_) highest_w_[turbine] = rules_for(turbine).ratings.power_w;
+  types_ = types;
+  for (auto& [turbine, maker] : makers_) maker.follow(rules_for(turbine));
+  for (auto& [turbine, gaps] : gaps_) gaps.reset();
+}
+
+AccountingRules EnergyLog::rules_for(TurbineId turbine) const {
+  AccountingRules rules = rules_;
+  rules.ratings = types_.of(turbine).ratings;
+  if (const auto earlier = highest_w_.find(turbine); earlier != highest_w_.end())
+    rules.ratings.power_w = std::max(rules.ratings.power_w, earlier->second);
+  return rules;
+}
+
 void EnergyLog::record(const ReadingsByTurbine& readings, UtcTime now) {
   const UtcTime today = start_of_period(now, one_day);
   change([&] {
     for (const auto& [turbine, added] : readings) {
-      SpanMaker& maker = makers_.try_emplace(turbine, turbine, rules_).first->second;
+      SpanMaker& maker = makers_.try_emplace(turbine, turbine, rules_for(turbine)).first->second;
       for (EnergySpan& span : maker.take(added)) {
         if (!span.run.is_unchecked()) span.run.rank = rank_of_own(span);
         add(span, /*is_own=*/true);
@@ -158,7 +174,7 @@ void EnergyLog::prune(UtcTime now) {
 const std::vector<EnergyGap>& EnergyLog::gaps_of(TurbineId turbine) {
   std::optional<std::vector<EnergyGap>>& gaps = gaps_.at(turbine);
   if (!gaps)
-    gaps = gaps_between(tables_->covers(turbine), tables_->successions(turbine), rules_.ratings);
+    gaps = gaps_between(tables_->covers(turbine), tables_->successions(turbine), rules_for(turbine).ratings);
   return *gaps;
 }
 

@@ -23,6 +23,9 @@ class EnergyLog {
   EnergyLog(std::filesystem::path file, const AccountingRules& rules)
       : file_(std::move(file)), rules_(rules) {}
 
+  // From now on each turbine is judged by its own ratings, and not by those in the rules.
+  void follow(const TurbineTypes& types);
+
   void record(const ReadingsByTurbine& readings, UtcTime now);
 
   // Returns once all that was recorded or merged would survive a power cut. Any thread may call it.
@@ -71,6 +74,7 @@ class EnergyLog {
   std::int64_t rank_of_own(const EnergySpan& span);
   void add(const EnergyRecords& records);
   void add(const EnergySpan& span, bool is_own);
+  [[nodiscard]] AccountingRules rules_for(TurbineId turbine) const;
   void correct_dates();
   void forget_gaps(TurbineId turbine);
   void prune(UtcTime now);
@@ -78,6 +82,8 @@ class EnergyLog {
 
   std::filesystem::path file_;
   AccountingRules rules_;
+  TurbineTypes types_ = one_type(rules_.ratings);
+  std::map<TurbineId, std::int32_t> highest_w_;  // of the ratings that each has had before
   std::optional<EnergyTables> tables_;
   std::atomic<std::shared_ptr<WriteAheadLog>> log_;  // of `tables_`
   std::map<TurbineId, SpanMaker> makers_;

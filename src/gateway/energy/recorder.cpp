@@ -24,7 +24,9 @@ EnergyRecorder::EnergyRecorder(const ArrayView& array, EventLoop& loop,
           folder.empty() ? folder : folder / "energy.db",
           {array.widest_ratings(), array.cycle_length(), 2 * array.stale_after() + reading_period}),
       worker_(loop),
-      syncer_(loop) {}
+      syncer_(loop) {
+  log_.follow(*types_);
+}
 
 void EnergyRecorder::advance() {
   const LocalTime now = loop_.now();
@@ -36,6 +38,9 @@ void EnergyRecorder::advance() {
   }
   follow_wall_clock(now);
   note_retirements();
+  if (std::exchange(types_, array_.shared_types()) != array_.shared_types()) {
+    worker_.run([this, types = types_] { log_.follow(*types); }, [] {}, [](const std::string&) {});
+  }
   const ClockReadings clocks{
       .local = now, .utc = utc_of(now), .cycle_length = array_.cycle_length()};
   readers_.resize(array_.turbines());

@@ -75,6 +75,7 @@ class EnergyRecorder {
   std::deque<SyncWaiter> waiters_;  // oldest first
   std::uint64_t syncs_begun_ = 0;
   bool is_syncing_ = false;
+  std::shared_ptr<const TurbineTypes> types_ = array_.shared_types();  // that the log has
   EnergyLog log_;
   Worker worker_;
   Worker syncer_;

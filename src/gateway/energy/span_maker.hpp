@@ -16,6 +16,7 @@ class SpanMaker {
   // first may be a longer version of the one that was given last. Their runs have no rank yet.
   std::vector<EnergySpan> take(std::span<const EnergyReading> readings);
 
+  void follow(const AccountingRules& rules) { rules_ = rules; }
   [[nodiscard]] const std::optional<EnergyReading>& last_reading() const { return last_; }
 
  private:

@@ -88,7 +88,8 @@ Json entry_of(const LimitOrder& order, const std::string& by) {
           {"ramp_w_s", order.ramp_w_s},     {"from_w", order.from_w},
           {"replaces", replaces},           {"in_service", order.in_service},
           {"numbered", order.numbered},     {"outranks_earlier", order.outranks_earlier},
-          {"given_in", order.given_in},     {"by", by}};
+          {"given_in", order.given_in},     {"by", by},
+ {"most_share_w", or_null(order.most_share_w)}};
 }
 
 ExportOrder ordinal_of(const LedgerEntry& entry) {
@@ -156,6 +157,8 @@ LimitOrder order_of(const LedgerEntry& entry) {
   if (body.contains("is_ramp_guessed")) order.ramp_w_s = 0;  // as format 13 stored some
   if (body.contains("kept_ramp_w_s"))
     order.kept_ramp_w_s = body["kept_ramp_w_s"].get<std::int64_t>();
+  if (const Json most_w = body.value("most_share_w", Json{}); !most_w.is_null())
+    order.most_share_w = most_w.get<std::int32_t>();
   if (!body.at("limit_w").is_null()) order.limit_w = body["limit_w"].get<std::int64_t>();
   for (const Json& each : body.value("replaces", Json::array())) {
     order.replaces.push_back({each.get<std::uint64_t>()});

@@ -68,6 +68,11 @@ class Fields {
     return found != object_.end() && *found == value;
   }
 
+  [[nodiscard]] bool is_list(std::string_view name) const {
+    const auto found = object_.find(name);
+    return found != object_.end() && found->is_array();
+  }
+
   std::optional<Json> take(std::string_view name) {
     known_.emplace_back(name);
     const auto found = object_.find(name);

@@ -137,6 +137,16 @@ void ArrayView::add_up_ratings() {
   for (const TurbineId turbine : in_service) rated_w_ += ratings(turbine).power_w;
 }
 
+void ArrayView::follow_types(const TurbineTypes& types) {
+  if (types == *types_) return;
+  for (const TurbineId turbine : retyped(*types_, types, numbers_.in_service())) {
+    units_[turbine].replicas = {};
+    last_updates_[turbine] = ++setpoint_updates_;
+  }
+  types_ = std::make_shared<const TurbineTypes>(types);
+  add_up_ratings();
+}
+
 void ArrayView::follow(TurbineNumbers numbers) {
   ensure(numbers.count >= numbers_.count, "a new plan has fewer turbine numbers");
   numbers_ = std::move(numbers);
@@ -409,7 +419,10 @@ Summary ArrayView::empty_summary(LocalTime now) const {
   return {.cycle = median_cycle(now),
           .cycle_length = cycle_length_,
           .turbines = turbines() - numbers_.retired.size(),
-          .ratings = widest_};
+          .ratings = widest_,
+ .rated_w = rated_w_,
+ .types = types_,
+ .numbered = turbines()};
 }
 
 Summary ArrayView::summary(LocalTime now) const {

@@ -246,6 +246,9 @@ struct Summary {
   std::array<std::size_t, turbine_states> turbines_by_state{};
   std::array<std::size_t, replicas_per_unit + 1> units_by_reintegrated_replicas{};
   Ratings ratings;  // the widest of the turbines in service
+  std::int64_t rated_w = 0;  // of all of those
+  std::shared_ptr<const TurbineTypes> types{};
+  TurbineId numbered = 0;  // the turbines, including the retired ones
 
   // Counts a turbine in the totals. With a weight of -1, it takes one out again.
   void add(const TurbineView& turbine, std::int64_t weight = 1);
@@ -262,6 +265,8 @@ class ArrayView {
 
   // Adopts a new plan's turbines, and forgets everything about the retired ones.
   void follow(TurbineNumbers numbers);
+  // Forgets what it was told of each turbine whose type changes.
+  void follow_types(const TurbineTypes& types);
 
   // `delay` is how long it may have been on its way.
   void observe(NodeId replica, const Report& report, LocalTime arrived, Duration delay = {});

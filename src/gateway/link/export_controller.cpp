@@ -191,7 +191,8 @@ bool ExportController::raises_shares(const ArrayView& array,
                                      std::optional<std::int64_t> limit_w) const {
   const LimitOrder order{.limit_w = limit_w,
                          .in_service = array.numbers().in_service().size(),
-                         .numbered = array.turbines()};
+                         .numbered = array.turbines(),
+ .most_share_w = array.widest_ratings().power_w};
   return share_of(order, array.turbines(), array.types().own().ratings).value_or(no_export_share) >
          shares_.newest(array).power_w;
 }
@@ -230,7 +231,8 @@ std::optional<LimitOrder> ExportController::order_for(const ArrayView& array,
                     .outranks_earlier = all_have_vouched(turbines),
                     .in_service = array.numbers().in_service().size(),
                     .numbered = array.turbines(),
-                    .given_in = present_generations(turbines)};
+                    .given_in = present_generations(turbines),
+ .most_share_w = array.widest_ratings().power_w};
 }
 
 bool ExportController::has_order_since(LocalTime time, const ArrayView& array, LocalTime now) {

@@ -35,6 +35,9 @@ struct LimitOrder {
   Generations given_in;    // those of a few units, which is enough to tell histories apart
   // If set, its own ramp is for it alone. Later orders keep this rate, or with zero the one before.
   std::optional<std::int64_t> kept_ramp_w_s;
+  // The highest rated power when it was given, so that a new type changes none of its shares. An
+  // order of an earlier release has none, and goes by the site's own ratings.
+  std::optional<std::int32_t> most_share_w{};
 };
 
 // An ordinal begins with a tick, which is above that of any order that its gateway has seen. It

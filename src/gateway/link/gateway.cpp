@@ -185,6 +185,7 @@ Gateway::Gateway(const GatewayNodeConfig& node_config, Incarnation incarnation, 
 }
 
 void Gateway::relink(const GatewayNodeConfig& node_config) {
+  view_.follow_types(node_config.types);
   links_.relink(node_config.peers);
   view_.follow({node_config.turbines, node_config.retired_turbines, node_config.first_stage});
 }
@@ -684,7 +685,8 @@ KnownStops Gateway::undoable_stops(const PendingSubmission& pending, std::size_t
 
 Request Gateway::request_for(const PendingSubmission& pending, const Subrequest& subrequest,
                              const TurbineView& view) const {
-  Request request{pending.result.id, subrequest.expiry, pending.submission.change};
+  Request request{pending.result.id, subrequest.expiry,
+ pending.submission.change_for(pending.submission.turbines[subrequest.position])};
   request.lost_latch = {pending.submission.lost_latch};
   request.only_stop = {pending.submission.only_restrains &&
                        raises_a_limit(view.newest.setpoints, request.change)};
@@ -809,7 +811,7 @@ Reason Gateway::check(TurbineId turbine, const PendingSubmission& pending,
                       const Subrequest& subrequest, LocalTime now) const {
   const Submission& submission = pending.submission;
   const Change& change = submission.change;
-  if (!is_valid(change, view_.ratings(turbine), laws_)) return Reason::out_of_range;
+  if (!is_valid(submission.change_for(turbine), view_.ratings(turbine), laws_)) return Reason::out_of_range;
   if (view_.numbers().is_retired(turbine)) return Reason::retired;
   const bool goes_alone = is_bare_stop(change) || is_sent_in_two(submission, subrequest);
   const bool outlasts_hang = goes_alone && !subrequest.saved_stop && !submission.is_sent_on;

@@ -168,6 +168,30 @@ Cycle median_of(std::vector<Cycle> cycles) {
   return *middle;
 }
 
+void Submission::limit_power(const std::function<std::int32_t(TurbineId)>& limit_w) {
+  power_limits_w.clear();
+  std::int32_t lowest_w = INT32_MAX;
+  for (const TurbineId turbine : turbines) {
+    lowest_w = std::min(lowest_w, power_limits_w[turbine] = limit_w(turbine));
+  }
+  change.power_limit_w = lowest_w;
+  const auto is_lowest = [&](const auto& each) { return each.second == lowest_w; };
+  if (std::ranges::all_of(power_limits_w, is_lowest)) power_limits_w.clear();
+}
+
+Change Submission::change_for(TurbineId turbine) const {
+  Change own = change;
+  const auto found = power_limits_w.find(turbine);
+  if (own.power_limit_w && found != power_limits_w.end()) own.power_limit_w = found->second;
+  return own;
+}
+
+void curtail(Submission& submission, double percent, const TurbineTypes& types) {
+  submission.limit_power([&](TurbineId turbine) {
+    return curtailment(percent, types.of(turbine).ratings).power_limit_w.value_or(0);
+  });
+}
+
 Change curtailment(double percent, const Ratings& ratings) {
   return {.power_limit_w = static_cast<std::int32_t>(std::lround(ratings.power_w * percent / 100))};
 }

@@ -12,11 +12,14 @@
 #include <string>
 #include <string_view>
 #include <vector>
+#include <functional>
+#include <map>
 
 #include "core/base/time.hpp"
 #include "gateway/link/call_deadline.hpp"
 #include "gateway/link/known_stops.hpp"
 #include "record/names.hpp"
+#include "core/schedule/turbine_type.hpp"
 
 namespace tidal::gateway {
 
@@ -80,6 +83,12 @@ struct Submission {
   std::optional<StopId> lost_latch;  // see Request
   // Of a stop whose sender may have been shut out. The unit leaves out limits that would rise.
   bool only_restrains = false;
+  // Each turbine's own, if they are not all alike. `change` then has the lowest.
+  std::map<TurbineId, std::int32_t> power_limits_w{};
+
+  // Call once `turbines` is complete.
+  void limit_power(const std::function<std::int32_t(TurbineId)>& limit_w);
+  [[nodiscard]] Change change_for(TurbineId turbine) const;
 };
 
 enum class Reason : std::uint8_t {
@@ -208,6 +217,8 @@ Cycle median_of(std::vector<Cycle> cycles);
 
 // Limits power to `percent`, from 0 to 100, of rated.
 Change curtailment(double percent, const Ratings& ratings);
+// The same for each of its turbines, by its own rating.
+void curtail(Submission& submission, double percent, const TurbineTypes& types);
 
 std::string_view name_of(Reason reason);
 std::string_view explain(Reason reason);

@@ -12,6 +12,7 @@
 #include "gateway/orders/known_laws.hpp"
 #include "gateway/orders/setpoints.hpp"
 #include "os/this_build.hpp"
+#include "config/type_sections.hpp"
 
 namespace tidal {
 
@@ -138,8 +139,7 @@ LawsInService laws_in_service(const ArrayView& array, const ArrayConfig& config,
   LawsInService service{{},
                         array.numbers().in_service().size(),
                         config.timing,
-                        config.types.own().ratings,
-                        config.types.own().signals};
+                        config.types, array.numbers().in_service()};
   for (const InstalledLaw& law : known_laws()) facts_for(service.laws, law.fingerprint);
   for (TurbineId turbine = 0; turbine < array.turbines(); ++turbine) {
     const TurbineView view = array.turbine(turbine, now);
@@ -162,9 +162,14 @@ std::string to_json(const LawsInService& service) {
             {"turbines", service.turbines},
             {"cycle_us", service.timing.cycle / 1us},
             {"slot_us", service.timing.slot / 1us}};
-  for_each_rating(service.ratings,
+  const TurbineType& first = service.types.of(service.in_service.empty() ? 0 : service.in_service[0]);
+  for_each_rating(first.ratings,
                   [&](auto key, auto value, auto... /*range*/) { body["ratings"][key] = value; });
-  if (!service.signals.empty()) body["signals"] = to_toml(service.signals);
+  if (!first.signals.empty()) body["signals"] = to_toml(first.signals);
+  if (service.types.all.size() > 1) {
+    body["types"] = to_toml(service.types);
+    body["in_service"] = service.in_service;
+  }
   return body.dump();
 }
 
@@ -174,11 +179,17 @@ LawsInService laws_from(std::string_view json) try {
       body.at("laws"),
       body.at("turbines"),
       {body.at("cycle_us").get<int>() * 1us, body.at("slot_us").get<int>() * 1us}};
-  for_each_rating(service.ratings, [&](auto key, auto& value, auto... /*range*/) {
-    body.at("ratings").at(key).get_to(value);
+  if (body.contains("types")) {
+    TomlTable sections = TomlTable::parse(body.value("types", ""), "the gateway's types");
+    service.types = read_types(sections);
+    body.at("in_service").get_to(service.in_service);
+    return service;
+  }
+  for_each_rating(service.types.own().ratings, [&](auto key, auto& value, auto... /*range*/) {
+    value = body.at("ratings").value(key, value);
   });
   TomlTable declared = TomlTable::parse(body.value("signals", ""), "the gateway's signals");
-  service.signals = read_catalog(declared);
+  service.types.own().signals = read_catalog(declared);
   return service;
 } catch (const Json::exception&) {
   throw InputError("that is no Tidal gateway; check its URL");

@@ -104,8 +104,8 @@ struct LawsInService {
   std::vector<LawFacts> laws;  // the gateway's own, and any other that a turbine runs
   std::size_t turbines = 0;    // in service
   Timing timing;               // only its cycle and slot
-  Ratings ratings;
-  SignalCatalog signals{};
+  TurbineTypes types{};
+  std::vector<TurbineId> in_service{};
 
   [[nodiscard]] const LawFacts& most_used() const;
 };

@@ -82,10 +82,10 @@ Scope Device::scope_of(const Frame& request) {
   if (query == nullptr || query->written.empty()) return {};
   const auto ref = place_of(query->unit, query->address, array_.turbines());
   if (!ref || !is_writable(*ref, query->count)) return {};
-  const std::optional<Change> change = change_of(*ref, query->written, array_.widest_ratings());
-  if (!change) return {};
-  if (is_bare_stop(*change)) return {Scope::Kind::bare_stop, ref->owner};
-  return {is_stop(*change) ? Scope::Kind::stop_with_values : Scope::Kind::write, ref->owner};
+  const std::optional<Submission> order = order_of(*ref, query->written, array_);
+  if (!order) return {};
+  if (is_bare_stop(order->change)) return {Scope::Kind::bare_stop, ref->owner};
+  return {is_stop(order->change) ? Scope::Kind::stop_with_values : Scope::Kind::write, ref->owner};
 }
 
 void Device::audit_refusal(const Frame& request, const std::string& from, ExceptionCode refusal) {
@@ -124,16 +124,15 @@ void Device::write(const Frame& request, const Query& query, HttpRequest call, L
   if (writer_.empty()) return refuse(ExceptionCode::illegal_function);
   const auto ref = place_of(query.unit, query.address, array_.turbines());
   if (!ref || !is_writable(*ref, query.count)) return refuse(ExceptionCode::illegal_address);
-  const std::optional<Change> change = change_of(*ref, query.written, array_.widest_ratings());
-  if (!change) return refuse(ExceptionCode::illegal_value);
+  const std::optional<Submission> order = order_of(*ref, query.written, array_);
+  if (!order) return refuse(ExceptionCode::illegal_value);
 
   LastWrite& last = last_writes_[ref->owner];
   last = {static_cast<std::uint16_t>(last.number + 1), WriteOutcome::pending};
-  const Submission submission{ref->owner ? std::vector{*ref->owner} : array_.numbers().in_service(),
-                              *change};
+  const Submission& submission = *order;
   call.method = "POST";
-  call.target = change->release_stop ? "/api/v1/restart" : "/api/v1/setpoints";
-  call.body = ref->owner || change->run != false ? to_json(submission) : for_all(submission);
+  call.target = order->change.release_stop ? "/api/v1/restart" : "/api/v1/setpoints";
+  call.body = ref->owner || order->change.run != false ? to_json(submission) : for_all(submission);
   call.caller = Caller{writer_ + " (Modbus)", AccessRole::operate};
   const auto done = [=, this, &last, number = last.number](const HttpResponse& response) {
     const Result result = result_from(*response.body).value_or(Result{});
@@ -146,7 +145,7 @@ void Device::write(const Frame& request, const Query& query, HttpRequest call, L
     reply(codec_.refuse(request, outcome == WriteOutcome::refused ? ExceptionCode::not_done
                                                                   : ExceptionCode::no_answer));
   };
-  if (is_bare_stop(*change)) return stop_in_turn(ref->owner, call, now, done);
+  if (is_bare_stop(order->change)) return stop_in_turn(ref->owner, call, now, done);
   api_(call, done);
 }
 

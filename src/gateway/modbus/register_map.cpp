@@ -51,11 +51,14 @@ constexpr std::size_t generating = 14;
 }  // namespace at
 
 // What one step of a register stands for.
-constexpr std::int32_t power_step_w = 100;
 constexpr std::int32_t total_power_step_w = 1000;
 constexpr std::int64_t array_limit_steps = 10'000;  // to each turbine's rated power
 constexpr std::int32_t speed_step_urad_s = 1000;
 constexpr std::int32_t pitch_step_mdeg = 10;
+
+// A larger turbine's power and torque would not fit, so they have steps ten times as large.
+std::int32_t coarseness(const Ratings& ratings) { return ratings.power_w > 3'000'000 ? 10 : 1; }
+std::int32_t power_step_w(const Ratings& ratings) { return 100 * coarseness(ratings); }
 
 // Enumerators go out as their numbers.
 static_assert(static_cast<int>(Condition::commanded) == 5 &&
@@ -133,14 +136,14 @@ Block turbine_block(const TurbineView& turbine) {
   const Sensors& sensors = turbine.sample.sensors;
   const Setpoints& setpoints = turbine.newest.setpoints;
   block[at::quality] = word(Quality::good);
-  block[at::power] = saturated(shown_power_w(turbine.sample) / power_step_w);
+  block[at::power] = saturated(shown_power_w(turbine.sample) / power_step_w(turbine.ratings));
   block[at::flow] = saturated(sensors.flow_mm_s);
   block[at::speed] = saturated(sensors.rotor_speed_urad_s / speed_step_urad_s);
   block[at::pitch] = saturated(sensors.pitch_mdeg / pitch_step_mdeg);
-  block[at::torque] = saturated(sensors.torque_nm);
+  block[at::torque] = saturated(sensors.torque_nm / coarseness(turbine.ratings));
   put_32(block, at::cycle_32, turbine.sample.cycle.value);
   block[at::revision] = word(turbine.newest.version.revision.value % no_value);
-  block[at::power_limit] = word(setpoints.power_limit_w / power_step_w);
+  block[at::power_limit] = word(setpoints.power_limit_w / power_step_w(turbine.ratings));
   block[at::speed_limit] = word(setpoints.speed_limit_urad_s / speed_step_urad_s);
   block[at::run] = word(setpoints.run);
   return block;
@@ -205,7 +208,7 @@ std::optional<Change> change_of(const RegisterRef& first, std::span<const std::u
       const auto of_array_w = static_cast<std::int32_t>(
           (std::int64_t{value} * ratings.power_w + array_limit_steps - 1) / array_limit_steps);
       change.power_limit_w =
-          first.owner ? within(value, power_step_w, 0, ratings.power_w) : of_array_w;
+          first.owner ? within(value, power_step_w(ratings), 0, ratings.power_w) : of_array_w;
       fits = first.owner ? change.power_limit_w.has_value() : value <= array_limit_steps;
     } else if (offset == at::speed_limit) {
       change.speed_limit_urad_s =
@@ -222,6 +225,21 @@ std::optional<Change> change_of(const RegisterRef& first, std::span<const std::u
     ++offset;
   }
   return change;
+}
+
+std::optional<Submission> order_of(const RegisterRef& first, std::span<const std::uint16_t> values,
+                                   const ArrayView& array) {
+  Submission order{first.owner ? std::vector{*first.owner} : array.numbers().in_service()};
+  const auto change = change_of(first, values, array.types().narrowest(order.turbines));
+  if (!change) return std::nullopt;
+  order.change = *change;
+  if (!change->power_limit_w) return order;
+  order.limit_power([&](TurbineId turbine) {
+    return change_of(first, values.first(1), array.ratings(turbine))
+        .value_or(*change)
+        .power_limit_w.value_or(0);
+  });
+  return order;
 }
 
 }  // namespace tidal::gateway::modbus

@@ -51,4 +51,8 @@ bool is_writable(const RegisterRef& first, std::size_t count);
 std::optional<Change> change_of(const RegisterRef& first, std::span<const std::uint16_t> values,
                                 const Ratings& ratings);
 
+// The same for the block's turbines. The array's power limit is a share of each one's own rating.
+std::optional<Submission> order_of(const RegisterRef& first, std::span<const std::uint16_t> values,
+                                   const ArrayView& array);
+
 }  // namespace tidal::gateway::modbus

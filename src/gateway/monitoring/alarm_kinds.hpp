@@ -38,6 +38,7 @@ enum class AlarmKind : std::uint8_t {
   locks_unconfirmed,
   network_failed,
   low_headroom,
+  types_differ,
 };
 
 enum class Priority : std::uint8_t { high, medium, low, last = low };
@@ -139,6 +140,9 @@ inline constexpr auto alarm_traits = std::to_array<AlarmTraits>({
      "running out of CPU",
      "Take other work off the host, or add cores or hosts. Once it runs out, it leaves some units "
      "with two replicas."},
+    {AlarmKind::types_differ, "types_differ", Subject::turbine, Priority::medium, 10s,
+     "its machines have different types for it",
+     "Give its hosts, its plant and every gateway the same config, and reload them."},
 });
 
 constexpr const AlarmTraits& traits_of(AlarmKind kind) {

@@ -189,6 +189,10 @@ Evaluation AlarmRules::evaluate(const AlarmPoint& point) const {
 Evaluation AlarmRules::on_turbine(AlarmKind kind, TurbineId id) const {
   const TurbineView& turbine = snapshot_.turbines[id];
   if (turbine.state == TurbineState::retired) return Evaluation::normal;
+  if (kind == AlarmKind::types_differ) {
+    if (turbine.types_differ) return Evaluation::abnormal;
+    return is_unheard(snapshot_, id) ? Evaluation::unknown : Evaluation::normal;
+  }
   const bool is_stale = turbine.condition == Condition::stale;
   const bool is_plant_lost = silent_plants_[schedule_.units[id].plant] == Evaluation::abnormal;
   if (kind == AlarmKind::turbine_unheard) {

@@ -85,6 +85,7 @@ struct HistoryBatch {
   std::vector<std::pair<TurbineId, SignalValues>> signals{};  // of the black box
   std::map<TurbineId, UnitCount> units_apart{};
   std::map<TurbineId, UnitCount> units_heard{};
+  std::shared_ptr<const TurbineTypes> types{};  // which name the signals
 };
 
 class EventExtractor {

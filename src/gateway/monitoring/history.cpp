@@ -116,19 +116,20 @@ void History::write(std::vector<HistoryBatch> batches) {
     timeline.record(heard, batches.back().last_cold_start);
     std::vector<std::vector<Readings>> snapshots;
     for (HistoryBatch& batch : batches) {
+      if (batch.types) types_ = batch.types;
       snapshots.push_back(std::move(batch.readings));
       for (const TurbineEvent& event : batch.events) {
         record_event(database, event, place_of(batch, event.turbine, event.cycle));
       }
       for (const auto& [turbine, latch] : batch.stops) {
         const HistoryPlace place = anchors.place_of_stop(turbine, latch.since, batch);
-        record_stop(database, turbine, latch, catalog_, place);
+        record_stop(database, turbine, latch, types_->of(turbine).signals, place);
       }
       for (const auto& [turbine, entry] : batch.black_box) {
         record_black_box_entry(database, turbine, entry);
       }
       for (const auto& [turbine, values] : batch.signals) {
-        record_signals(database, turbine, values, catalog_);
+        record_signals(database, turbine, values, types_->of(turbine).signals);
       }
     }
     anchors.record(batches.back());

@@ -25,8 +25,8 @@ class History {
  public:
   using Json = nlohmann::ordered_json;
 
-  explicit History(std::filesystem::path file, SignalCatalog catalog = {})
-      : file_(std::move(file)), catalog_(std::move(catalog)) {}
+  explicit History(std::filesystem::path file, TurbineTypes types = {})
+      : file_(std::move(file)), types_(std::make_shared<const TurbineTypes>(std::move(types))) {}
 
   // Returns whether it wrote anything. Batches are buffered until their second is over.
   bool record(HistoryBatch batch);
@@ -52,7 +52,7 @@ class History {
                     const ClockReadings& now);
 
   std::filesystem::path file_;
-  SignalCatalog catalog_;
+  std::shared_ptr<const TurbineTypes> types_;  // of the last batch that had any
   std::optional<OpenFile> open_;
   std::vector<HistoryBatch> unwritten_;  // all of one second
   LocalTime prune_at_;
@@ -64,8 +64,8 @@ class History {
 class Historian {
  public:
   // With no folder, history is kept in memory.
-  Historian(EventLoop& loop, const std::filesystem::path& folder, const SignalCatalog& catalog = {})
-      : history_(folder.empty() ? folder : folder / "history.db", catalog), worker_(loop) {}
+  Historian(EventLoop& loop, const std::filesystem::path& folder)
+      : history_(folder.empty() ? folder : folder / "history.db"), worker_(loop) {}
 
   void record(HistoryBatch batch);
   [[nodiscard]] bool is_failing() const { return is_failing_; }

@@ -22,7 +22,7 @@ Monitoring::Monitoring(Gateway& gateway, EventLoop& loop, Ledger& ledger,
       cluster_(schedule_),
       alarms_(ledger, schedule_.config, names_),
       debouncer_(schedule_, alarms_.table()),
-      historian_(loop, setup.folder, schedule_.config.types.own().signals) {
+      historian_(loop, setup.folder) {
   gateway.set_listener(std::bind_front(&Monitoring::on_report, this));
   gateway.set_signal_listener([this, &gateway](TurbineId turbine, const SignalReport& report) {
     signals_.observe(turbine, report.latest, gateway.view().sample(turbine).cycle);
@@ -38,6 +38,13 @@ void Monitoring::advance() {
   const Snapshot seen = snapshot();
   networks_ = seen.networks;
   HistoryBatch batch = extractor_.take(seen);
+  batch.types = gateway_.view().shared_types();
+  // Signals that came just as their turbine's type changed may be of either.
+  if (const auto before = std::exchange(types_, batch.types); before && before != types_) {
+    std::erase_if(batch.signals, [&](const auto& each) {
+      return before->of(each.first).signals != types_->of(each.first).signals;
+    });
+  }
   alarms_.refresh();
   for (const auto& [turbine, latch] : batch.stops) debouncer_.observe_stop(turbine, latch);
   alarms_.write(debouncer_.review(seen, gateway_states(), historian_.is_failing()));

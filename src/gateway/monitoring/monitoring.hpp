@@ -73,6 +73,7 @@ class Monitoring {
   ClusterView cluster_;
   SharedAlarms alarms_;
   AlarmDebouncer debouncer_;
+  std::shared_ptr<const TurbineTypes> types_;  // as of the last snapshot
   LatestSignals signals_;
   EventExtractor extractor_;
   Historian historian_;

@@ -13,6 +13,7 @@
 #include "gateway/orders/json.hpp"
 #include "gateway/orders/setpoints.hpp"
 #include "os/this_build.hpp"
+#include "config/type_sections.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -122,6 +123,7 @@ void put_turbine(std::string& text, TurbineId turbine, const TurbineView& view,
   put_field(text, "condition", name_of(view.condition));
   put_field(text, "whole_replicas", view.reintegrated_replicas);
   if (locks != nullptr) put_locks(text, turbine, view, *locks);
+  if (view.types_differ) text += R"(,"types_differ":true)";
   if (view.cycle != Cycle{}) put_field(text, "cycle", view.cycle.value);
   if (!view.age) return;
   put_field(text, "age_ms", *view.age / 1ms);
@@ -158,6 +160,46 @@ void put_report(std::string& text, const Report& report) {
       report.clock_error / 1us, report.disk_failing);
   put(text, R"(,"build":"{}")", os::name_of(report.build));
   put_setpoints(text, report.newest);
+}
+
+// A type's name needs no escaping, as the config allows only plain letters.
+void put_types(std::string& text, const Summary& summary) {
+  const TurbineTypes none;
+  const TurbineTypes& types = summary.types ? *summary.types : none;
+  text += R"("types":[)";
+  for (std::size_t index = 0; index < types.all.size(); ++index) {
+    const auto rows = rows_of_type(types, index, summary.numbered);
+    if (rows.empty()) continue;
+    const TurbineType& type = types.all[index];
+    put(text,
+        R"({{"name":"{}","ratings":{{"power_w":{},"speed_urad_s":{},"lowest_speed_urad_s":{},)"
+        R"("cut_out_m_s":{}}},"turbines":[)",
+        type.name, type.ratings.power_w, type.ratings.speed_urad_s,
+        type.ratings.lowest_speed_urad_s, type.ratings.cut_out_m_s);
+    for (const auto& [first, last] : rows) put(text, R"({{"first":{},"last":{}}},)", first, last);
+    text.back() = ']';
+    text += "},";
+  }
+  if (text.back() == ',') text.pop_back();
+  text += "],";
+}
+
+// Of each type, only what a summary says.
+TurbineTypes types_in(const nlohmann::json& listed, const Ratings& widest) {
+  TurbineTypes types = one_type(widest);
+  for (const auto& each : listed) {
+    const auto& rated = each.at("ratings");
+    types.all.push_back(
+        {.ratings = {rated.at("power_w"), rated.at("speed_urad_s"), rated.at("lowest_speed_urad_s")},
+         .name = each.at("name")});
+    for (const auto& row : each.at("turbines")) {
+      const std::size_t end = row.at("last").get<TurbineId>() + 1U;
+      types.indexes.resize(std::max(types.indexes.size(), end));
+      for (std::size_t turbine = row.at("first").get<TurbineId>(); turbine < end; ++turbine)
+        types.indexes[turbine] = static_cast<std::uint16_t>(types.all.size() - 1);
+    }
+  }
+  return types;
 }
 
 bool always(View /*turbine*/) { return true; }
@@ -247,6 +289,8 @@ std::string to_json(const Summary& summary) {
       summary.power_w, summary.power_limit_w);
   put(text, R"("ratings":{{"power_w":{},"speed_urad_s":{},"lowest_speed_urad_s":{}}},)",
       summary.ratings.power_w, summary.ratings.speed_urad_s, summary.ratings.lowest_speed_urad_s);
+  put(text, R"("rated_w":{},)", summary.rated_w);
+  put_types(text, summary);
   put(text,
       R"("missed_cycles":{},"released_stops":{},"deputy_commands":{},"stops_often":{},"states":{{)",
       summary.missed_cycles, summary.released_stops, summary.deputy_commands, summary.stops_often);
@@ -312,6 +356,7 @@ std::string turbine_json(const ArrayView& array, TurbineId turbine, const Schedu
   std::string text;
   const TurbineView view = array.turbine(turbine, now);
   put_turbine(text, turbine, view, locks);
+  put_field(text, "type", array.types().of(turbine).name);
   const UnitHosts replica_hosts = replica_hosts_of(turbine, view, schedule);
   text += R"(,"replicas":[)";
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
@@ -366,6 +411,9 @@ std::optional<Summary> summary_from(std::string_view json) try {
   const auto& rated = body.at("ratings");
   summary.ratings = {rated.at("power_w"), rated.at("speed_urad_s"),
                      rated.at("lowest_speed_urad_s")};
+  summary.rated_w = body.value("rated_w", std::int64_t{0});
+  summary.types = std::make_shared<const TurbineTypes>(
+      types_in(body.value("types", nlohmann::json::array()), summary.ratings));
   const auto& states = body.at("states");
   for (std::size_t number = 0; number < turbine_states; ++number) {
     summary.turbines_by_state.at(number) =

@@ -81,6 +81,22 @@ Submission complete(Fields& fields, const Change& change, const TurbineNumbers& 
   return submission;
 }
 
+void take_power_limits(const Json& given, const TurbineTypes& types, Submission& submission) {
+  if (given.size() != submission.turbines.size())
+    reject("power_limit_w", "must be a whole number, or a list with one for each turbine");
+  std::map<TurbineId, std::int32_t> limits_w;
+  for (const TurbineId turbine : submission.turbines) {
+    const Json& item = given[limits_w.size()];
+    const std::int32_t rated_w = types.of(turbine).ratings.power_w;
+    if (!Fields::is_integer_within(item, 0, rated_w)) {
+      reject("power_limit_w",
+             fmt::format("of turbine {} must be a whole number from 0 to {}", turbine, rated_w));
+    }
+    limits_w[turbine] = item.get<std::int32_t>();
+  }
+  submission.limit_power([&](TurbineId turbine) { return limits_w.at(turbine); });
+}
+
 OrderedJson entry_of(const TurbineResult& one, const Result& result) {
   OrderedJson entry{{"turbine", one.turbine}, {"outcome", name_of(one.outcome)}};
   if (one.outcome == RequestOutcome::saved) {
@@ -179,9 +195,17 @@ std::vector<GenerationId> take_generations(Fields& fields, std::size_t count) {
   return generations;
 }
 
+// A limit must suit every turbine that is named, so that an order is not refused only in part.
 Submission parse_setpoints(std::string_view body, const TurbineNumbers& turbines,
-                           const Ratings& ratings) {
+                           const TurbineTypes& types) {
   Fields fields{body};
+  const bool has_list = fields.is_list("power_limit_w");
+  const Json limits_w = has_list ? fields.take("power_limit_w").value_or(Json{}) : Json{};
+  Ratings ratings = types.own().ratings;
+  if (types.all.size() > 1) {
+    Fields again{body};
+    ratings = types.narrowest(take_turbines(again, turbines));
+  }
   Change change;
   std::vector<std::string_view> names;
   const auto take = [&](const char* name, auto /*in_setpoints*/, auto in_change, auto... range) {
@@ -194,7 +218,8 @@ Submission parse_setpoints(std::string_view body, const TurbineNumbers& turbines
   };
   for_each_setpoint(take, ratings);
   Submission submission = complete(fields, change, turbines);
-  if (change == Change{}) {
+  if (has_list) take_power_limits(limits_w, types, submission);
+  if (submission.change == Change{}) {
     throw InputError(fmt::format("give {} or {}", fmt::join(names.begin(), names.end() - 1, ", "),
                                  names.back()));
   }
@@ -202,12 +227,14 @@ Submission parse_setpoints(std::string_view body, const TurbineNumbers& turbines
 }
 
 Submission parse_curtailment(std::string_view body, const TurbineNumbers& turbines,
-                             const Ratings& ratings) {
+                             const TurbineTypes& types) {
   Fields fields{body};
   const Json given = fields.take("percent").value_or(Json{});
   const double percent = given.is_number() ? given.get<double>() : -1;
   if (percent < 0 || percent > 100) reject("percent", "must be a number from 0 to 100");
-  return complete(fields, curtailment(percent, ratings), turbines);
+  Submission submission = complete(fields, {}, turbines);
+  curtail(submission, percent, types);
+  return submission;
 }
 
 Submission parse_restart(std::string_view body, const TurbineNumbers& turbines) {
@@ -273,7 +300,7 @@ std::string_view action_of(const Change& change) {
 
 std::string to_json(const Submission& submission) {
   const Change& change = submission.change;
-  Json body = values_json(change);
+  Json body = values_json(submission);
   body["turbines"] = submission.turbines;
   for (const Revision seen : submission.seen) body["if_revision"].push_back(seen.value);
   const auto is_known = [](GenerationId one) { return one != GenerationId{}; };

@@ -20,9 +20,9 @@ std::vector<GenerationId> take_generations(Fields& fields, std::size_t count);  
 GatewaySet take_gateways(Fields& fields, GatewayIndex gateways);                // without_gateways
 std::vector<int> numbers_in(GatewaySet gateways);                               // in order
 Submission parse_setpoints(std::string_view body, const TurbineNumbers& turbines,
-                           const Ratings& ratings);
+                           const TurbineTypes& types);
 Submission parse_curtailment(std::string_view body, const TurbineNumbers& turbines,
-                             const Ratings& ratings);
+                             const TurbineTypes& types);
 Submission parse_restart(std::string_view body, const TurbineNumbers& turbines);
 Submission parse_parameters(std::string_view body, const TurbineNumbers& turbines);
 struct ForcedColdStart {

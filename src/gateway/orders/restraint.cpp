@@ -13,9 +13,9 @@ bool only_curtails(const Change& change, const Setpoints& present) {
 }
 
 bool only_restrains(const Submission& order, const ArrayView& array, LocalTime now) {
-  Change besides_stop = order.change;
-  if (is_stop(besides_stop)) besides_stop.run.reset();
   return std::ranges::all_of(order.turbines, [&](TurbineId turbine) {
+    Change besides_stop = order.change_for(turbine);
+    if (is_stop(besides_stop)) besides_stop.run.reset();
     return only_curtails(besides_stop, array.turbine(turbine, now).newest.setpoints);
   });
 }
@@ -23,7 +23,7 @@ bool only_restrains(const Submission& order, const ArrayView& array, LocalTime n
 Submission restraining_part(Submission order, const ArrayView& array, LocalTime now) {
   std::vector<TurbineId> curtailed = order.turbines;
   std::erase_if(curtailed, [&](TurbineId turbine) {
-    return !only_curtails(order.change, array.turbine(turbine, now).newest.setpoints);
+    return !only_curtails(order.change_for(turbine), array.turbine(turbine, now).newest.setpoints);
   });
   return part_for(std::move(order), std::move(curtailed));
 }

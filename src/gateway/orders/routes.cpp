@@ -132,11 +132,11 @@ AuditEvent audit_event_of(const std::string& action, const Submission& submissio
   bool is_curtailment = true;
   for (const TurbineId turbine : submission.turbines) {
     const TurbineView view = array.turbine(turbine, now);
-    is_curtailment &= only_curtails(submission.change, view.newest.setpoints);
+    is_curtailment &= only_curtails(submission.change_for(turbine), view.newest.setpoints);
     before.push_back(view.has_setpoints ? values_json(view.newest.setpoints, submission.change)
                                         : Json{});
   }
-  Json after = values_json(submission.change);
+  Json after = values_json(submission);
   if (!submission.left_out.empty()) after["without_gateways"] = numbers_in(submission.left_out);
   return {.action = action,
           .turbines = submission.turbines,
@@ -189,7 +189,7 @@ OrderRoutes::OrderRoutes(Router& router, Gateway& gateway, EventLoop& loop, Ledg
   };
   const auto rated = [this](auto parse) {
     return [=, this](std::string_view body, const TurbineNumbers& turbines) {
-      return parse(body, turbines, gateway_.view().widest_ratings());
+      return parse(body, turbines, gateway_.view().types());
     };
   };
   add_order("setpoints", AccessRole::operate, rated(parse_setpoints));

@@ -98,6 +98,15 @@ Json values_json(const Setpoints& setpoints, const Change& named) {
 
 Json values_json(const Change& change) { return values_json(with({}, change).setpoints, change); }
 
+Json values_json(const Submission& submission) {
+  Json values = values_json(submission.change);
+  if (!submission.change.power_limit_w || submission.power_limits_w.empty()) return values;
+  Json& limits = values["power_limit_w"] = Json::array();
+  for (const TurbineId turbine : submission.turbines)
+    limits.push_back(submission.change_for(turbine).power_limit_w.value_or(0));
+  return values;
+}
+
 Setpoints values_from(const Json& values) {
   const Change tuned = values.contains("parameters") ? tuning_from(values["parameters"]) : Change{};
   Setpoints setpoints{.tuning = tuned.tuning, .tuned_for = tuned.tuned_for};

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "gateway/link/array_view.hpp"
+#include "gateway/link/submission.hpp"
 
 namespace tidal::gateway {
 
@@ -24,6 +25,8 @@ nlohmann::json values_json(const Setpoints& setpoints, const Change& named);
 
 // The values that a change asks for.
 nlohmann::json values_json(const Change& change);
+// The same, but the power limit is a list in the order of the turbines if they have several.
+nlohmann::json values_json(const Submission& submission);
 
 // Whatever is not given is left at its default.
 Setpoints values_from(const nlohmann::json& values);

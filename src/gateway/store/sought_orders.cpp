@@ -115,7 +115,7 @@ void SoughtOrders::compare(const Json& entry, std::int64_t tick) {
     const bool took_effect = place.generation || (is_saved(entry) && !entry.contains("revisions"));
     for (auto it = first; it != end; ++it) {
       SoughtValue& sought = it->second;
-      const Json value = value_after(entry, sought.field);
+      const Json value = value_at(entry.value("after", Json{}), sought.field.c_str(), position);
       if (sought.field == "run" && may_have_stopped(entry)) {
         compare_stop(entry, position, place, sought);
       } else if (value == sought.value) {

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <map>
 #include <utility>
+#include <set>
 
 #include "lab/check/promises.hpp"
 #include "plant/simulated_device.hpp"
@@ -52,22 +53,17 @@ void check_real_blades(const AnalyzedRun& run, Findings& findings) {
   }
 }
 
-}  // namespace
-
-void check_blades(const AnalyzedRun& run, Findings& findings) {
-  // A real turbine always records its measurements. A model does only if signals are declared.
-  if (run.info.kind == RunKind::site && !run.evidence.measurements.empty()) {
-    return check_real_blades(run, findings);
-  }
+void check_model_blades(const AnalyzedRun& run, TypeTag tag, Findings& findings) {
+  const TurbineType& type = run.types.of(tag);
   const CycleSet obeyed = cycles_where(run.evidence.commands, is_accepted_control);
   const CycleSet ordered = ordered_to_stop(run, obeyed);
   const CycleSet let_run = obeyed - ordered;
   const RecordList<SampleRecord>& samples = run.evidence.samples;
   // A pitch that is measured only every few cycles shows a cycle's move that much later.
-  const Duration update = run.info.signals.empty() ? 1ns : SimulatedDevice::plc_update;
+  const Duration update = type.signals.empty() ? 1ns : SimulatedDevice::plc_update;
   const auto lag = static_cast<std::size_t>((update - 1ns) / run.info.timing.cycle);
   // Blades that were turning into the flow go on for a moment, since their drive lags.
-  const Ratings& rated = run.info.ratings;
+  const Ratings& rated = type.ratings;
   const auto reversal_cycles =
       static_cast<std::size_t>(std::ceil(3 * rated.pitch_lag_s() / in_s(run.info.timing.cycle)));
   const double overrun_mdeg =
@@ -80,7 +76,7 @@ void check_blades(const AnalyzedRun& run, Findings& findings) {
   for (std::size_t index = 1; index < samples.size(); ++index) {
     const SampleRecord& last = samples[index - 1];
     const SampleRecord& next = samples[index];
-    if (next.cycle != last.cycle + 1) continue;
+    if (next.cycle != last.cycle + 1 || next.type != tag) continue;
     const auto expect_feathering = [&](PromiseId promise, std::string_view when) {
       auto& [first, end] = spans[promise];
       if (std::exchange(end, index + 1) != index) first = index;
@@ -100,6 +96,18 @@ void check_blades(const AnalyzedRun& run, Findings& findings) {
     if (last.latched_stop != Cycle{}) expect_feathering(PromiseId::p6, "in a safe stop");
     if (holds(ordered, last.cycle - 1)) expect_feathering(PromiseId::p3, "under an order to stop");
   }
+}
+
+}  // namespace
+
+void check_blades(const AnalyzedRun& run, Findings& findings) {
+  // A real turbine always records its measurements. A model does only if signals are declared.
+  if (run.info.kind == RunKind::site && !run.evidence.measurements.empty()) {
+    return check_real_blades(run, findings);
+  }
+  std::set<TypeTag> tags;
+  for (const SampleRecord& sample : run.evidence.samples) tags.insert(sample.type);
+  for (const TypeTag tag : tags) check_model_blades(run, tag, findings);
 }
 
 }  // namespace tidal::lab

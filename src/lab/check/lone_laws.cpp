@@ -33,11 +33,15 @@ bool LoneLaws::is_library(Hash law) const {
   return std::ranges::count(libraries_, law, &RunLibrary::fingerprint) > 0;
 }
 
-RunningLaw* LoneLaws::start(Hash law) {
+RunningLaw* LoneLaws::start(Hash law, const TurbineType& type) {
   if (const InstalledLaw* found = find_law(built_in_, law)) return &running_.emplace(*found);
   const auto library = std::ranges::find(libraries_, law, &RunLibrary::fingerprint);
   if (library == libraries_.end()) return nullptr;
-  LibraryLaw& copy = started_.try_emplace(law, *library).first->second.law;
+  law::HostOptions options = library->host;
+  options.ratings = type.ratings;
+  options.signals = table_of(type.signals);
+  LibraryLaw& copy =
+      started_.try_emplace({law, type.tag()}, library->files, options).first->second.law;
   copy.reset();
   return &copy;
 }

@@ -37,12 +37,12 @@ class LoneLaws {
   [[nodiscard]] bool is_library(Hash law) const;
 
   // The law with a blank state, valid until the next call. Null if there is no such law.
-  RunningLaw* start(Hash law);
+  RunningLaw* start(Hash law, const TurbineType& type);
 
  private:
   struct LoneLibrary {
-    explicit LoneLibrary(const RunLibrary& library)
-        : host(library.files, library.host), law(host, library.host.cycle) {}
+    LoneLibrary(const law::LawFiles& files, const law::HostOptions& options)
+        : host(files, options), law(host, options.cycle) {}
 
     law::HostedLibrary host;
     LibraryLaw law;
@@ -51,7 +51,7 @@ class LoneLaws {
   Laws built_in_;
   RunLibraries libraries_;
   std::optional<BuiltInLaw> running_;
-  std::map<Hash, LoneLibrary> started_;
+  std::map<std::pair<Hash, TypeTag>, LoneLibrary> started_;
 };
 
 }  // namespace tidal::lab

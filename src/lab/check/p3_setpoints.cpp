@@ -54,7 +54,7 @@ void check_in_force(const UnitRun& run, const GenerationLog& generation, Finding
                     "cold-started from revision {}, which was never decided",
                     generation.base.value);
   }
-  SetpointsInForce due{generation, at_birth(run.info.ratings, run.was_added)};
+  SetpointsInForce due{generation, at_birth(run, generation)};
   for (const HistoryStep& step : generation.steps) {
     const Stepped& record = *step.record;
     due.advance_to(record);

@@ -34,15 +34,16 @@ class LawReplay {
  public:
   LawReplay(const UnitRun& run, const GenerationLog& generation, LoneLaws& laws)
       : run_(run),
+        type_(run.type_in(generation.first_cycle())),
         laws_(laws),
-        in_force_(generation, at_birth(run.info.ratings, run.was_added)),
+        in_force_(generation, at_birth(run, generation)),
         known_(generation.cold_start() != nullptr && !run.is_of_earlier_release),
         cycle_(generation.first_cycle()) {
     const Configured* first = known_ ? configured_by(generation.cold_start()->hash) : nullptr;
     law_ = first != nullptr ? first->configuration.law : laws.first_built_in();
     configuration_.law = law_;
     if (first != nullptr) configuration_.format = first->configuration.format;
-    running_ = laws.start(law_);
+    running_ = laws.start(law_, type_);
   }
 
   [[nodiscard]] bool runs_library_in(const Stepped& next) const {
@@ -75,12 +76,12 @@ class LawReplay {
     known_ &= sample != nullptr;
     if (!known_ || sample == nullptr) return std::nullopt;
     LawInput input{.sensors = sample->sensors,
-                   .setpoints = bounded_by(run_.info.ratings, in_force_.for_law(cycle)),
+                   .setpoints = bounded_by(type_.ratings, in_force_.for_law(cycle)),
                    .stop_latched = sample->latched_stop != Cycle{},
                    .elapsed = elapsed,
-                   .ratings = run_.info.ratings};
+                   .ratings = type_.ratings};
     const PackedMeasurements measurements = measurements_of(run_.evidence, *sample);
-    known_ &= signals_.empty() || measurements.count() == run_.info.signals.all_inputs();
+    known_ &= signals_.empty() || measurements.count() == type_.signals.all_inputs();
     input.signals = {&signals_, &measurements};
     input.export_cap_w = in_force_.export_cap_w(cycle);
     if (step.begins_run && !failed_) begin_run(input);
@@ -143,7 +144,7 @@ class LawReplay {
 
   void begin_afresh(LawInput& input) {
     failed_ = may_hold_stop_ = false;
-    running_ = laws_.start(law_);
+    running_ = laws_.start(law_, type_);
     input.elapsed = 0ns;
   }
 
@@ -161,7 +162,8 @@ class LawReplay {
   }
 
   const UnitRun& run_;
-  SignalTable signals_ = table_of(run_.info.signals);
+  const TurbineType& type_;  // a change of it ends the generation
+  SignalTable signals_ = table_of(type_.signals);
   LoneLaws& laws_;
   Hash law_{};  // that is running
   Configuration configuration_;
@@ -307,6 +309,16 @@ CycleSet held_cycles(std::span<const GenerationLog> generations) {
 }
 
 }  // namespace
+
+// A unit keeps its saved setpoints through a change of its type.
+Setpoints at_birth(const UnitRun& run, const GenerationLog& generation) {
+  Cycle born = generation.first_cycle();
+  const ColdStarted* start = generation.cold_start();
+  if (start != nullptr && start->from != Version{}) {
+    for (const Stepped& step : run.evidence.steps) born = std::min(born, step.cycle);
+  }
+  return at_birth(run.type_in(born).ratings, run.was_added);
+}
 
 Replay replay(const UnitRun& run, const DecisionHistory& history,
               std::span<const GenerationLog> generations, LoneLaws& laws, Findings& findings) {

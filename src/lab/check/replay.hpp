@@ -21,6 +21,9 @@ struct Replay {
   std::map<Cycle, std::string> library_faults;  // with their causes
 };
 
+// The setpoints that the generation has inherited from the birth of its unit.
+Setpoints at_birth(const UnitRun& run, const GenerationLog& generation);
+
 // An accepted command that is not correct breaks P1. One whose decision falls in a hole in the
 // records is assumed to be correct.
 Replay replay(const UnitRun& run, const DecisionHistory& history,

@@ -107,8 +107,8 @@ bool rotor_was_too_fast(const UnitRun& run, Cycle cycle) {
   const SampleRecord* sample = run.timeline.sample_of(cycle);
   const SampleRecord* before = run.timeline.sample_of(cycle - 1);
   const bool slept = before == nullptr;
-  const double limit_rad_s =
-      slept ? run.info.ratings.overspeed_rad_s() : run.info.ratings.trip_speed_rad_s();
+  const Ratings& rated = run.type_in(cycle).ratings;
+  const double limit_rad_s = slept ? rated.overspeed_rad_s() : rated.trip_speed_rad_s();
   if (sample != nullptr && sample->sensors.rotor_speed_urad_s + 1 > limit_rad_s * 1e6) return true;
   if (sample != nullptr && !slept &&
       sample->sensors.rotor_speed_urad_s != before->sensors.rotor_speed_urad_s) {

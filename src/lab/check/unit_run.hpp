@@ -37,8 +37,15 @@ struct UnitRun {
   bool was_added = false;              // by a stage, and so was born stopped
   bool is_of_earlier_release = false;  // which had other steps, and laws with other inputs
   std::span<const UnitEvidence> gateways{};
+  RunTypes types{info};
   HostHistory host_history{evidence};
   RecordList<Fault> faults = without_masked(host_history.effective_faults(evidence.faults));
+
+  [[nodiscard]] const TurbineType& type_in(Cycle cycle) const {
+    const SampleRecord* sample = timeline.sample_of(cycle);
+    if (sample == nullptr && !evidence.samples.empty()) sample = &evidence.samples.back();
+    return types.of(sample != nullptr ? sample->type : TypeTag{});
+  }
 
   [[nodiscard]] bool in_window(Cycle cycle) const {
     return boost::icl::contains(window, number_of(cycle));

@@ -67,7 +67,7 @@ class CsvExporter {
         clocks_(run / "clocks.csv", "turbine,replica,machine_us,array_us"),
         moves_(run / "moves.csv", "turbine,cycle,replica,from_host,to_host"),
         restarts_(run / "restarts.csv", "turbine,cycle,replica,restarts"),
-        signal_rows_(info.signals),
+        signal_rows_(info),
         signals_(run / "signals.csv", signal_rows_.header()),
         commanded_(samples.units.size()),
         host_history_(std::move(host_history)) {

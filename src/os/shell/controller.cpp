@@ -33,7 +33,8 @@ Libraries libraries_for(const ControllerArgs& args) {
     const law::HostOptions options{.ratings = unit.ratings,
                                    .cycle = timing.cycle,
                                    .call_budget = std::max<Duration>(2 * timing.slot, 2ms),
-                                   .signals = unit.signals};
+                                   .signals = unit.signals,
+ .type = unit.type};
     libraries.try_emplace(unit.self.unit, args.laws_folder, inherited::libraries, options,
                           "turbine " + std::to_string(unit.self.unit));
   }
@@ -46,13 +47,14 @@ std::uint64_t bit_of(TurbineId unit, const Group& group) {
 
 // Leaves out the units in which an earlier process has crashed, unless that would leave none.
 std::vector<UnitStart> unit_starts(const ControllerArgs& args, const GroupStore& store,
-                                   const Libraries& libraries, std::uint64_t left_out) {
+                                   Libraries& libraries, std::uint64_t left_out) {
   store.require_loaded(args.data_folder);
   store.keep_copy_if_foreign(std::filesystem::path{args.data_folder} / store_file_name);
   std::vector<UnitStart> units;
   for (const NodeConfig& config : args.node.units) {
     const TurbineId unit = config.self.unit;
-    units.push_back({config, store.found(unit), libraries.at(unit).laws(), args.first_law});
+    libraries.at(unit).follow(config);
+    units.push_back({config, store.found(unit), libraries.at(unit).laws(), args.first_laws.at(units.size())});
   }
   const auto is_left_out = [left_out](const UnitStart& unit) {
     return (left_out & bit_of(unit.config.self.unit, unit.config.group)) != 0;
@@ -176,7 +178,12 @@ class HostedController {
   NextWake wake(const WakeCall& call) {
     shell_.add(call.counts);
     controller_.set_lane_load(call.load);
-    shell_.prepare(controller_);
+    if (shell_.prepare(controller_)) {
+      for (const NodeConfig& unit : shell_.node_configs()) {
+        const auto keeper = libraries_.find(unit.self.unit);
+        if (keeper != libraries_.end()) keeper->second.follow(unit);
+      }
+    }
     while (const auto each = mailbox_.next_frame())
       shell_.deliver(controller_, each->frame, each->at);
     // After a pause, the frames that came meanwhile are in the other inbox. Read them before

@@ -31,8 +31,11 @@ Wake HostedGroup::RetainingStation::advance(LocalTime now) {
 HostedGroup::HostedGroup(const NodeArgs& node, const ChildContext& context)
     : id_(node.self().node), shell_(node, context.ring(node.records), context) {}
 
-void HostedGroup::add(HostedTurbine& turbine) {
-  if (turbine.unit() != nullptr) turbines_.push_back(&turbine);
+void HostedGroup::add(TurbineSlot& slot) {
+  slot.start();
+  slots_.push_back(&slot);
+  turbines_.reserve(slots_.capacity());
+  if (slot.present() != nullptr) turbines_.push_back(slot.present());
 }
 
 void HostedGroup::start(const NodeArgs& node, Port& port) {
@@ -50,6 +53,11 @@ void HostedGroup::start(const NodeArgs& node, Port& port) {
 
 // The clock does not start before some turbine is ready, because no controller would answer it.
 void HostedGroup::prepare() {
+  turbines_.clear();
+  for (TurbineSlot* slot : slots_) {
+    if (slot->follow(*station_)) shell_.relink_again();
+    if (slot->present() != nullptr) turbines_.push_back(slot->present());
+  }
   bool any_is_ready = false;
   for (HostedTurbine* turbine : turbines_) any_is_ready |= turbine->prepare();
   shell_.prepare(*station_);

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "core/group/station.hpp"
-#include "os/shell/hosted_turbine.hpp"
+#include "os/shell/turbine_slot.hpp"
 #include "os/shell/shell.hpp"
 
 namespace tidal::os {
@@ -18,7 +18,7 @@ class HostedGroup {
   // Add the turbines in their order, and then start the group, unless it is empty. They and the
   // port must outlive its wakes.
   [[nodiscard]] const NodeShell& shell() const { return shell_; }
-  void add(HostedTurbine& turbine);
+  void add(TurbineSlot& slot);
   [[nodiscard]] bool is_empty() const { return turbines_.empty(); }
   void start(const NodeArgs& node, Port& port);
 
@@ -51,7 +51,8 @@ class HostedGroup {
 
   NodeId id_;
   NodeShell shell_;
-  std::vector<HostedTurbine*> turbines_;
+  std::vector<TurbineSlot*> slots_;
+  std::vector<HostedTurbine*> turbines_;  // those that are present in them
   Port* port_ = nullptr;
   std::optional<RetainingStation> station_;
   TrueTime due_;

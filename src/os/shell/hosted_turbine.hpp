@@ -21,6 +21,7 @@ struct TurbineSetting {
   std::uint64_t energy_j = 0;
   RetainedProof& retained;
   const FaultControls* controls = nullptr;  // only in a drill
+  std::uint64_t life = 0;  // how often the turbine has been replaced in this process
 };
 
 // Its group's Station wakes it, and the main thread saves its state.
@@ -70,7 +71,8 @@ class HostedTurbineOf final : public HostedTurbine {
                   .now = setting.now,
                   .disk_state = setting.found,
                   .retained = setting.retained.read(),
-                  .first_cycle = setting.plant.first_cycle},
+                  .first_cycle = setting.plant.first_cycle,
+ .life = setting.life},
                  std::move(object)),
         energy_j_(setting.energy_j),
         to_save_{id(), turbine_.disk_state()} {
@@ -164,7 +166,8 @@ class HostedTurbineOf final : public HostedTurbine {
 using TurbineMaker = std::function<std::unique_ptr<HostedTurbine>(const TurbineSetting&)>;
 
 // Runs the turbines of a plant until SIGTERM, and then saves the proof that lets them run again by
-// themselves. Throws InputError, but only while starting.
+// themselves. `make` is called again, on another thread, for a turbine whose type has changed. The
+// earlier one has been destroyed by then. Throws InputError, but only while starting.
 void run_turbines(const ChildContext& context, const TurbineMaker& make);
 
 }  // namespace tidal::os

@@ -27,6 +27,7 @@ namespace {
 
 constexpr Duration save_period = 1s;
 constexpr Duration retry_period = 10ms;
+constexpr Duration reload_period = 50ms;
 constexpr Duration backup_grid = 500us;
 
 // What all the plant's turbines must remember through a restart, in one store.
@@ -241,6 +242,29 @@ void save_meters(const HostedTurbines& turbines, MeterFile& meters) {
   meters.save();
 }
 
+// Makes anew each turbine to which the newest arguments give another type.
+void replace_retyped(const ChildContext& context, const std::map<TurbineId, TurbineSlot*>& slots,
+                     Semaphore& saver) {
+  const auto args = context.args<PlantArgs>();
+  std::vector<std::pair<const NodeArgs*, const NodeConfig*>> due;
+  for (const NodeArgs& node : args.stations) {
+    for (const NodeConfig& config : node.units) {
+      TurbineSlot& slot = *slots.at(config.self.unit);
+      if (slot.type() == config.type) continue;
+      slot.withdraw();
+      due.emplace_back(&node, &config);
+    }
+  }
+  for (const auto& [node, config] : due) {
+    TurbineSlot& slot = *slots.at(config->self.unit);
+    for (; !slot.is_withdrawn(); sleep_until(true_now() + retry_period)) {
+      if (termination_requested()) return;
+    }
+    slot.replace(*config, args, HardwareOscillator{node->crystal, node->origin}.read(true_now()));
+    saver.post();
+  }
+}
+
 }  // namespace
 
 void run_turbines(const ChildContext& context, const TurbineMaker& make) {
@@ -255,6 +279,7 @@ void run_turbines(const ChildContext& context, const TurbineMaker& make) {
 
   std::map<Address, HostedStation> stations;
   HostedTurbines turbines;
+  std::map<TurbineId, TurbineSlot*> slots;
   std::deque<HostedGroup> groups;
   VisitsByCore visits_by_core;
   for (const NodeArgs& node : args.stations) {
@@ -262,10 +287,11 @@ void run_turbines(const ChildContext& context, const TurbineMaker& make) {
     for (const NodeConfig& config : node.units) {
       const TurbineId id = config.self.unit;
       const NodeShell& shell = group.shell();
-      turbines.push_back(
-          make({config, args, shell.first_incarnation(), shell.now(), store.found(id),
-                meters.energy_j(id), retained.of(id), shell.controls()}));
-      group.add(*turbines.back());
+      auto slot = std::make_unique<TurbineSlot>(TurbineSetting{config, args, shell.first_incarnation(), shell.now(), store.found(id),
+                meters.energy_j(id), retained.of(id), shell.controls()}, make);
+      group.add(*slot);
+      slots.emplace(id, slot.get());
+      turbines.push_back(std::move(slot));
     }
     if (group.is_empty()) continue;
     HostedStation& station = station_of(node, args, context, stations, visits_by_core);
@@ -279,13 +305,18 @@ void run_turbines(const ChildContext& context, const TurbineMaker& make) {
 
   Semaphore saver;
   std::vector<std::jthread> threads;
-  threads.reserve(visits_by_core.size());
+  threads.reserve(visits_by_core.size() + 1);
   for (const auto& core_and_visits : visits_by_core) {
     threads.emplace_back([&core_and_visits, &saver] {
       become_cycle_thread(core_and_visits.first, plant_priority);
       serve(core_and_visits.second, saver);
     });
   }
+  threads.emplace_back([&] {
+    for (; !termination_requested(); sleep_until(true_now() + reload_period)) {
+      if (context.has_new_args()) replace_retyped(context, slots, saver);
+    }
+  });
   // From now on a failed save stops nothing. Turbines miss its confirmation, and report that.
   while (!termination_requested()) {
     saver.wait_until(true_now() + save_period);

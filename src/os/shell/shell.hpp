@@ -24,12 +24,18 @@ class NodeShell {
   [[nodiscard]] bool is_retired() const { return node_configs_.is_withdrawn(); }
   [[nodiscard]] FaultControls* controls() const { return controls_; }
 
-  void prepare(Node auto& node) {
+  [[nodiscard]] std::span<const NodeConfig> node_configs() const { return node_configs_.units(); }
+
+  // For a unit that has joined the node, and may have missed the newest.
+  void relink_again() { node_configs_.forget(); }
+
+  // Returns whether it has given the node new `node_configs`.
+  bool prepare(Node auto& node) {
     const TrueTime woke = true_now();
     if (woke >= next_probe_) record_measurements(node, woke);
     node.set_losing_records(records_.is_losing());
     if (controls_ != nullptr) follow_lab_clock();
-    node_configs_.update(node);  // safe here, because the outbox is empty
+    return node_configs_.update(node);  // safe here, because the outbox is empty
   }
 
   void deliver(Node auto& node, const UnpackedFrame& frame, TrueTime at) {

@@ -14,6 +14,7 @@
 #include "os/sockets.hpp"
 #include "os/store.hpp"
 #include "os/this_build.hpp"
+#include "law/installed_libraries.hpp"
 
 namespace tidal {
 namespace {
@@ -203,6 +204,19 @@ void assign_disk_turns(std::vector<ProcessSpec>& specs) {
   }
 }
 
+// A law that is missing must keep no unit that has run from starting again.
+std::vector<Hash> first_laws_of(const ProcessSpec& spec, const LaunchPlan& launch) {
+  std::map<std::string, Hash> by_name{{"", launch.first_law}};
+  std::vector<Hash> laws;
+  for (const TurbineId unit : spec.units) {
+    const std::string& name = launch.schedule.config.types.of(unit).law;
+    if (!by_name.contains(name))
+      by_name[name] = law::fingerprint_named(name, launch.laws).value_or(launch.first_law);
+    laws.push_back(by_name[name]);
+  }
+  return laws;
+}
+
 os::LanesArgs lanes_args(const ProcessSpec& spec, const LaunchPlan& launch,
                          const std::function<NodeResources(Instance)>& resources_of) {
   os::LanesArgs args{launch.schedule.config.timing};
@@ -363,7 +377,7 @@ void publish_args(os::SharedArgs& shared_args, const ProcessSpec& spec, const La
   std::vector<std::byte> bytes;
   if (const Instance self = spec.nodes.front(); self.node.is_replica()) {
     os::pack(os::ControllerArgs{node_args(self), spec.data_folder, spec.disk_turn, launch.site_id,
-                                resources_of(self).mailbox, launch.laws, launch.first_law},
+                                resources_of(self).mailbox, launch.laws, first_laws_of(spec, launch)},
              bytes);
   } else if (is_lanes(self)) {
     os::pack(lanes_args(spec, launch, resources_of), bytes);

@@ -75,8 +75,10 @@ std::map<std::filesystem::path, os::Descriptor> open_programs(const LaunchPlan& 
   return programs;
 }
 
+bool is_real_plant(const ProcessSpec& spec) { return spec.program.filename() == "tidal-turbine"; }
+
 PinnedMaps maps_of(const ProcessSpec& spec, const LaunchPlan& launch) {
-  if (spec.program.filename() != "tidal-turbine") return {};
+  if (!is_real_plant(spec)) return {};
   const ArrayConfig& config = launch.schedule.config;
   PinnedMaps maps = pin_maps(launch.config_folder, spec.units, config.types);
   if (maps.warning) os::warn(*maps.warning);
@@ -231,14 +233,35 @@ struct Supervisor::SupervisorState {
     }
   }
 
-  // Hosts that share a machine share no library, as on a site. No reload changes these options.
+  // Hosts that share a machine share no library, as on a site.
   const law::LibraryServer& library_server_of(HostId host) {
     const ArrayConfig& config = launch.schedule.config;
-    const law::HostOptions options{.programs = launch.programs,
-                                   .ratings = config.types.own().ratings,
-                                   .cycle = config.timing.cycle,
-                                   .signals = table_of(config.types.own().signals)};
-    return library_servers.try_emplace(host, launch.laws, options, ordinary_cores).first->second;
+    const law::HostOptions options{.programs = launch.programs, .cycle = config.timing.cycle};
+    const auto [server, is_new] =
+        library_servers.try_emplace(host, launch.laws, options, ordinary_cores);
+    if (is_new) tell_of_types(server->second, launch);
+    return server->second;
+  }
+
+  static void tell_of_types(law::LibraryServer& server, const LaunchPlan& plan) {
+    for (const TurbineType& type : plan.schedule.config.types.all) server.add_type(type);
+  }
+
+  // The turbines of a running real plant that `next` gives another type.
+  [[nodiscard]] std::vector<TurbineId> to_map_anew(const ProcessSpec& spec,
+                                                   const LaunchPlan& next) const {
+    if (!is_real_plant(spec) || !table.find(spec)) return {};
+    return retyped(launch.schedule.config.types, next.schedule.config.types, spec.units);
+  }
+
+  // Comes before any process hears of the new types.
+  void prepare_for_types(const std::vector<ProcessSpec>& specs, const LaunchPlan& next) {
+    for (auto& [host, server] : library_servers) tell_of_types(server, next);
+    for (const ProcessSpec& spec : specs) {
+      const std::vector<TurbineId> turbines = to_map_anew(spec, next);
+      if (turbines.empty()) continue;
+      pin_again(table.find(spec)->maps, next.config_folder, turbines, next.schedule.config.types);
+    }
   }
 
   NodeResources resources_of(Instance self) {
@@ -314,6 +337,10 @@ struct Supervisor::SupervisorState {
   void require_ready(const std::vector<ProcessSpec>& specs, const LaunchPlan& next) const {
     for (const ProcessSpec& spec : specs) {
       if (!table.find(spec)) prepare(spec, next.schedule, lanes.addresses());
+      for (const TurbineId turbine : to_map_anew(spec, next)) {
+        const TurbineType& type = next.schedule.config.types.of(turbine);
+        read_fitting_map(next.config_folder, turbine, type.ratings, type.signals);
+      }
       for (const Instance node : spec.nodes) {
         if (table.find(node)) require_same_address(node, launch.schedule, next.schedule);
       }
@@ -334,6 +361,7 @@ struct Supervisor::SupervisorState {
   // Replicas are started or updated first: a new unit gets the array's time from other units, so
   // they need their new links before its turbine starts. Plants are ended first, as in `stop`.
   void change_to(LaunchPlan next, std::vector<ProcessSpec> specs) {
+    prepare_for_types(specs, next);
     CorePlan more = cores_for(next);
     std::erase_if(more.fallback_of, [&](auto each) { return cores.core_of.contains(each.first); });
     {

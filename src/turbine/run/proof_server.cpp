@@ -27,6 +27,14 @@ ProofServer::ProofServer(std::filesystem::path data_folder,
                          std::map<TurbineId, TestedTurbine> turbines)
     : data_folder_(std::move(data_folder)), turbines_(std::move(turbines)) {}
 
+void ProofServer::remove(TurbineId id) {
+  std::erase_if(tests_, [&](const SupervisedTest& test) {
+    if (test.turbine == id) send_line(test.socket, "Failed: the turbine has been given another type");
+    return test.turbine == id;
+  });
+  turbines_.erase(id);
+}
+
 void ProofServer::serve() {
   // The last process may hold the name for a moment yet, and that must keep no turbine waiting.
   if (!listener_.is_open()) listener_ = listen_for_proof_tests(data_folder_);

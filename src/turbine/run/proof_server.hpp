@@ -21,7 +21,10 @@ struct TestedTurbine {
 
 class ProofServer {
  public:
-  ProofServer(std::filesystem::path data_folder, std::map<TurbineId, TestedTurbine> turbines);
+  explicit ProofServer(std::filesystem::path data_folder, std::map<TurbineId, TestedTurbine> turbines = {});
+
+  void add(TurbineId id, const TestedTurbine& turbine) { turbines_.emplace(id, turbine); }
+  void remove(TurbineId id);  // which fails any test of it
 
   // Call this several times a second, on the thread that reads the reports. It may wait for a disk.
   void serve();

@@ -45,13 +45,13 @@ std::unique_ptr<Driver> driver_in_service(TurbineId turbine, const TurbineMap& m
 // The driver of one turbine, and what the log and the disk have been told about it.
 class LoggedDevice {
  public:
-  LoggedDevice(TurbineId turbine, const TurbineMap& map, Duration cycle, const os::PlantArgs& args)
-      : map_(map),
-        stuck_file_(args.data_folder, turbine, map.declared.signals),
-        record_(args.data_folder, turbine, map),
-        thread_(driver_in_service(turbine, map), map.declared.signals,
-                {map.timing.poll,
-                 std::max(map.timing.demand_lifetime, limits::watchdog_cycles * cycle)}) {
+  LoggedDevice(TurbineId turbine, TurbineMap read, Duration cycle, const os::PlantArgs& args)
+      : map_(std::move(read)),
+        stuck_file_(args.data_folder, turbine, map_.declared.signals),
+        record_(args.data_folder, turbine, map_),
+        thread_(driver_in_service(turbine, map_), map_.declared.signals,
+                {map_.timing.poll,
+                 std::max(map_.timing.demand_lifetime, limits::watchdog_cycles * cycle)}) {
     orders_.is_tested = record_.is_passed();
     orders_.last_test = record_.last_test();
   }
@@ -88,7 +88,7 @@ class LoggedDevice {
   }
 
  private:
-  const TurbineMap& map_;
+  TurbineMap map_;
   StuckFile stuck_file_;
   ProofRecord record_;
   ProofOrders orders_;
@@ -105,54 +105,82 @@ PlantMaps read_maps(const os::PlantArgs& args) {
     for (const NodeConfig& each : group.units) turbines.push_back(each.self.unit);
   }
   PlantMaps maps = read_pinned_maps(args.map_files, args.config_folder, turbines, args.types);
-  if (maps.sound.empty()) throw InputError{maps.refused.begin()->second};
-  for (const auto& [turbine, reason] : maps.refused) {
+  restore_pinned_libraries(args.map_files, maps);
+  return maps;
+}
+
+// The plant's devices, with a thread that logs what they report and serves their proof tests.
+class Devices {
+ public:
+  explicit Devices(const os::PlantArgs& args) : first_types_(args.types), tests_(args.data_folder) {
+    const PlantMaps maps = read_maps(args);
+    if (maps.sound.empty()) throw InputError{maps.refused.begin()->second};
+    for (const auto& [turbine, reason] : maps.refused) warn_of_refusal(turbine, reason);
+    for (const auto& [turbine, map] : maps.sound) open(turbine, map, args);
+    logger_ = std::jthread{[this](const std::stop_token& stop) {
+      for (; !stop.stop_requested(); std::this_thread::sleep_for(log_period)) {
+        const std::scoped_lock lock{mutex_};
+        for (auto& [turbine, device] : devices_) device.log_change(turbine);
+        tests_.serve();
+      }
+    }};
+  }
+
+  std::unique_ptr<os::HostedTurbine> make(os::TurbineSetting setting) {
+    const TurbineId turbine = setting.config.self.unit;
+    const std::scoped_lock lock{mutex_};
+    if (setting.life > 0 || first_types_.of(turbine).tag() != setting.config.type)
+      reopen(turbine, setting.plant);
+    // A model with an empty disk starts by itself. A real rotor must not turn until a person says
+    // so, and a disk that holds no proof makes it wait for that.
+    const Cycle first = setting.plant.first_cycle;
+    if (!setting.found) setting.found = TurbineDiskState{.used = first, .ceiling = first};
+    const auto device = devices_.find(turbine);
+    if (device == devices_.end()) return std::make_unique<UnmappedTurbine>(setting, *setting.found);
+    const std::optional<Proof> retained = setting.retained.read();
+    const Proof last =
+        retained.value_or(setting.found->proof.value_or(Proof{setting.found->latch}));
+    return std::make_unique<os::HostedTurbineOf<DeviceTurbine>>(setting,
+                                                                device->second.turbine(last.latch));
+  }
+
+ private:
+  static void warn_of_refusal(TurbineId turbine, const std::string& reason) {
     os::warn(fmt::format(
         "turbine {} stays stopped until its map is mended and the service is restarted: {}",
         turbine, reason));
   }
-  restore_pinned_libraries(args.map_files, maps);
-  for (const auto& [turbine, map] : maps.sound) {
+
+  void open(TurbineId turbine, const TurbineMap& map, const os::PlantArgs& args) {
     for (const std::string& warning : map.declared.warnings) os::warn(warning);
+    const Duration cycle = args.stations.at(0).timing().cycle;
+    tests_.add(turbine,
+               devices_.try_emplace(turbine, turbine, map, cycle, args).first->second.for_tests());
   }
-  return maps;
-}
+
+  // The other turbines are running, so nothing that goes wrong with this one may end the process.
+  void reopen(TurbineId turbine, const os::PlantArgs& args) try {
+    tests_.remove(turbine);
+    devices_.erase(turbine);
+    const PlantMaps maps = read_maps(args);
+    if (!maps.sound.contains(turbine)) throw InputError{maps.refused.at(turbine)};
+    open(turbine, maps.sound.at(turbine), args);
+  } catch (const std::exception& error) {
+    warn_of_refusal(turbine, error.what());
+  }
+
+  TurbineTypes first_types_;  // a reload may come even before the turbines have been made
+  std::mutex mutex_;  // guards the next two
+  std::map<TurbineId, LoggedDevice> devices_;
+  ProofServer tests_;
+  std::jthread logger_;
+};
 
 }  // namespace
 
 void run_real_plant(const os::ChildContext& context) {
-  const auto args = context.args<os::PlantArgs>();
-  const PlantMaps maps = read_maps(args);
-  const Duration cycle = args.stations.at(0).timing().cycle;
-  std::map<TurbineId, LoggedDevice> devices;
-  std::map<TurbineId, TestedTurbine> tested;
-  for (const auto& [turbine, map] : maps.sound) {
-    LoggedDevice& device = devices.try_emplace(turbine, turbine, map, cycle, args).first->second;
-    tested.emplace(turbine, device.for_tests());
-  }
-  ProofServer tests{args.data_folder, std::move(tested)};
-  const std::jthread logger{[&devices, &tests](const std::stop_token& stop) {
-    for (; !stop.stop_requested(); std::this_thread::sleep_for(log_period)) {
-      for (auto& [turbine, device] : devices) device.log_change(turbine);
-      tests.serve();
-    }
-  }};
-
-  os::run_turbines(
-      context, [&devices](os::TurbineSetting setting) -> std::unique_ptr<os::HostedTurbine> {
-        // A model with an empty disk starts by itself. A real rotor must not turn until a person
-        // says so, and a disk that holds no proof makes it wait for that.
-        const Cycle first = setting.plant.first_cycle;
-        if (!setting.found) setting.found = TurbineDiskState{.used = first, .ceiling = first};
-        const auto device = devices.find(setting.config.self.unit);
-        if (device == devices.end())
-          return std::make_unique<UnmappedTurbine>(setting, *setting.found);
-        const std::optional<Proof> retained = setting.retained.read();
-        const Proof last =
-            retained.value_or(setting.found->proof.value_or(Proof{setting.found->latch}));
-        return std::make_unique<os::HostedTurbineOf<DeviceTurbine>>(
-            setting, device->second.turbine(last.latch));
-      });
+  Devices devices{context.args<os::PlantArgs>()};
+  os::run_turbines(context, std::bind_front(&Devices::make, &devices));
 }
 
 }  // namespace tidal

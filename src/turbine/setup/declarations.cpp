@@ -8,7 +8,7 @@
 #include <set>
 
 #include "config/signal_sections.hpp"
-#include "core/schedule/rating_keys.hpp"
+#include "config/type_sections.hpp"
 #include "turbine/setup/protection.hpp"
 
 namespace tidal {
@@ -188,16 +188,8 @@ void read_protection(TomlTable& root, SignalDeclarations& declared, Duration pol
   declared.channel_sections.insert(declared.channel_sections.end(), {second, overspeed});
 }
 
-Ratings read_ratings(TomlTable section) {
-  Ratings ratings;
-  for_each_rating(ratings, [&]<typename T>(const char* key, T& field, T least, T most) {
-    if constexpr (std::is_integral_v<T>) {
-      field = static_cast<T>(section.integer(key, least, most, field));
-    } else {
-      field = section.number(key, least, most, field);
-    }
-  });
-  section.refuse_other_keys();
+Ratings read_map_ratings(TomlTable section) {
+  const Ratings ratings = read_ratings(section);
   // By default the laws have the gains for a quick drive, under which a slow one swings the rotor.
   if (!section.has("pitch_bandwidth_hz")) {
     section.refuse("pitch_bandwidth_hz",
@@ -215,7 +207,7 @@ Duration read_milliseconds(TomlTable& section, std::string_view key, Duration le
 
 SignalDeclarations read_declarations(TomlTable& root, Duration poll) {
   require_protection(root);
-  const Ratings ratings = read_ratings(root.table("ratings"));
+  const Ratings ratings = read_map_ratings(root.table("ratings"));
   SignalSet signals = standard_signals(ratings);
   std::set<std::string> taken{"heartbeat", "scan_counter"};
   for (const InputSignal& input : signals.inputs) taken.insert(input.name);

@@ -175,7 +175,7 @@ void pin_libraries(const FileContents& libraries, PinnedMaps& pinned) {
         error.what());
   }
   pinned.files.merge(paths);
-  pinned.copies = copies;
+  pinned.copies.push_back(copies);
 }
 
 }  // namespace
@@ -198,6 +198,15 @@ PinnedMaps pin_maps(const fs::path& folder, std::span<const TurbineId> turbines,
   if (!libraries.empty()) pin_libraries(libraries, pinned);
   pinned.are_sound = !read_pinned_maps(pinned.files, folder, turbines, types).sound.empty();
   return pinned;
+}
+
+void pin_again(PinnedMaps& pinned, const fs::path& folder, std::span<const TurbineId> turbines,
+               const TurbineTypes& types) {
+  if (turbines.empty()) return;
+  PinnedMaps fresh = pin_maps(folder, turbines, types);
+  for (const TurbineId turbine : turbines) pinned.files.erase(map_file_in(folder, turbine));
+  pinned.files.merge(fresh.files);
+  std::ranges::copy(fresh.copies, std::back_inserter(pinned.copies));
 }
 
 PlantMaps read_pinned_maps(const PinnedFiles& files, const fs::path& folder,

@@ -21,7 +21,7 @@ class LibraryCopies;
 struct PinnedMaps {
   PinnedFiles files;
   bool are_sound = false;  // or else no turbine has run on them, so they may be read again
-  std::shared_ptr<const LibraryCopies> copies;
+  std::vector<std::shared_ptr<const LibraryCopies>> copies;
   // With no room for temporary files, libraries are still loaded, but from no folder.
   std::optional<std::string> warning;
 };
@@ -29,6 +29,11 @@ struct PinnedMaps {
 // Leaves it to `read_pinned_maps` to say what is wrong with them.
 PinnedMaps pin_maps(const std::filesystem::path& folder, std::span<const TurbineId> turbines,
                     const TurbineTypes& types);
+
+// Reads these turbines' maps anew, as their types have changed. A library that is pinned stays so,
+// since other turbines may be running on it.
+void pin_again(PinnedMaps& pinned, const std::filesystem::path& folder,
+               std::span<const TurbineId> turbines, const TurbineTypes& types);
 
 // A bad map keeps only its own turbine stopped. Of two that name one device, either may be wrong.
 struct PlantMaps {

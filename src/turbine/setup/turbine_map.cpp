@@ -121,7 +121,7 @@ void require_fit(const TurbineMap& map, const Ratings& ratings, const SignalCata
   const std::string file = place.substr(0, place.rfind(':'));
   if (map.declared.ratings != ratings) {
     throw InputError{file +
-                     " has other ratings than the site: copy [ratings] from the site's config"};
+                     " has other ratings than the site: copy its type's from the site's config"};
   }
   const SignalCatalog declared = catalog_of(map.declared.signals);
   if (const auto difference = first_difference(declared, signals)) {

@@ -18,7 +18,7 @@ void accept_call(const HttpRequest& call, const Respond& respond) {
   if (call.target.ends_with("restart")) {
     parse_restart(call.body, {turbines});
   } else {
-    parse_setpoints(call.body, {turbines}, reference_model);
+    parse_setpoints(call.body, {turbines}, {});
   }
   respond(json_response("{}"));
 }
