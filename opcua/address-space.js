@@ -22,13 +22,14 @@ function statusOfTotal({ measured }, { summary, turbines }) {
   return isPartial ? StatusCodes.UncertainSubNormal : StatusCodes.Good;
 }
 
-function rangeOf(tag, summary) {
-  const [low, high] = tag.range(summary).map((end) => end / tag.unit.per);
+function rangeOf(tag, summary, turbine) {
+  const [low, high] = tag.range(summary, turbine).map((end) => end / tag.unit.per);
   return { low, high };
 }
 
 /** All that the ranges depend on. */
-const sizeOf = ({ turbines, ratings }) => JSON.stringify([turbines, ratings]);
+const sizeOf = ({ turbines, ratings, rated_w, types }) =>
+  JSON.stringify([turbines, ratings, rated_w, types]);
 
 class Variable {
   #value;
@@ -63,7 +64,10 @@ class Variable {
   fitRange(summary) {
     const property = this.tag.unit && this.node.getPropertyByName("EURange");
     if (!property) return;
-    const [shown, range] = [property.readValue().value.value, rangeOf(this.tag, summary)];
+    const [shown, range] = [
+      property.readValue().value.value,
+      rangeOf(this.tag, summary, this.turbine),
+    ];
     if (shown.low === range.low && shown.high === range.high) return;
     property.setValueFromSource({ dataType: DataType.ExtensionObject, value: new Range(range) });
   }
@@ -211,14 +215,14 @@ export class Farm {
 
   #addMembers(object, tags, methods, turbine) {
     for (const [name, tag] of Object.entries(tags)) {
-      const node = this.#addVariable(object, name, tag);
+      const node = this.#addVariable(object, name, tag, {}, turbine);
       this.#variables.set(node.nodeId.toString(), new Variable(node, tag, turbine));
     }
     for (const [name, method] of Object.entries(methods)) this.#addMethod(object, name, method);
     this.#turbineOf.set(object, turbine);
   }
 
-  #addVariable(parent, name, tag, more = {}) {
+  #addVariable(parent, name, tag, more, turbine) {
     const accessLevel = tag.write ? "CurrentRead | CurrentWrite" : "CurrentRead";
     const options = {
       ...memberOf(parent, name, tag.about),
@@ -233,7 +237,7 @@ export class Farm {
     return this.#namespace.addAnalogDataItem({
       ...options,
       engineeringUnits: tag.unit.information,
-      engineeringUnitsRange: rangeOf(tag, this.#frame.summary),
+      engineeringUnitsRange: rangeOf(tag, this.#frame.summary, turbine),
       acceptValueOutOfRange: true,
     });
   }

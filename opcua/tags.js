@@ -19,9 +19,26 @@ const radianPerSecond = unit("2A", "rad/s", "radian per second", 1e6);
 const degree = unit("DD", "°", "degree", 1e3);
 
 const analog = (unit, range) => ({ type: Double, unit, range });
-const powerOfOne = analog(kilowatt, ({ ratings }) => [0, ratings.power_w]);
-const powerOfAll = analog(megawatt, ({ ratings, turbines }) => [0, ratings.power_w * turbines]);
-const flow = analog(metrePerSecond, () => [-6000, 6000]);
+
+const typeOf = ({ types = [] }, turbine) =>
+  types.find((type) =>
+    type.turbines.some(({ first, last }) => first <= turbine && turbine <= last),
+  );
+const ratingsOf = (summary, turbine) => typeOf(summary, turbine)?.ratings ?? summary.ratings;
+const ratedPowerOf = ({ rated_w, ratings, turbines }) => rated_w ?? ratings.power_w * turbines;
+
+const byRatings = (unit, range) =>
+  analog(unit, (summary, turbine) => range(ratingsOf(summary, turbine)));
+const powerOfOne = byRatings(kilowatt, (ratings) => [0, ratings.power_w]);
+const powerOfAll = analog(megawatt, (summary) => [0, ratedPowerOf(summary)]);
+
+/** The farm's range covers that of every type. */
+const flow = analog(metrePerSecond, (summary, turbine) => {
+  const type = typeOf(summary, turbine);
+  const cutOuts_m_s = (type ? [type] : (summary.types ?? [])).map((one) => one.ratings.cut_out_m_s);
+  const most_mm_s = Math.max(6000, 1500 * Math.max(0, ...cutOuts_m_s));
+  return [-most_mm_s, most_mm_s];
+});
 
 const column = (name) => (frame, turbine) => frame.turbines[name][turbine];
 
@@ -65,7 +82,7 @@ export const turbineTags = {
   Power: { ...powerOfOne, about: "Electrical power", measured: true, read: column("power_w") },
   Flow: { ...flow, about: "The water's speed", measured: true, read: column("flow_mm_s") },
   RotorSpeed: {
-    ...analog(radianPerSecond, ({ ratings }) => [0, ratings.speed_urad_s]),
+    ...byRatings(radianPerSecond, (ratings) => [0, ratings.speed_urad_s]),
     about: "The rotor's speed",
     measured: true,
     read: column("speed_urad_s"),
@@ -78,10 +95,7 @@ export const turbineTags = {
   },
   PowerLimit: { ...powerOfOne, about: "Setpoint: its own derate", ...setpoint("power_limit_w") },
   SpeedLimit: {
-    ...analog(radianPerSecond, ({ ratings }) => [
-      ratings.lowest_speed_urad_s,
-      ratings.speed_urad_s,
-    ]),
+    ...byRatings(radianPerSecond, (ratings) => [ratings.lowest_speed_urad_s, ratings.speed_urad_s]),
     about: "Setpoint: the highest speed of the rotor",
     ...setpoint("speed_limit_urad_s"),
   },
@@ -131,7 +145,7 @@ const exportLimit = (body) => ({ path: "/export-limit", body, namesPrevious: tru
 /** Without a limit, the rated power is all that limits the farm. */
 function exportLimitOf({ export_limit: limit, summary }) {
   if (!limit || limit.state === "unknown") return null;
-  return limit.limit_w ?? summary.ratings.power_w * summary.turbines;
+  return limit.limit_w ?? ratedPowerOf(summary);
 }
 
 /** A total leaves out the turbines that are stale, so it is Uncertain while any is. */

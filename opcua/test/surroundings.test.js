@@ -248,9 +248,23 @@ describe("the bridge", () => {
 
   it("widens the range of the farm's power as the farm grows", async () => {
     const { space, farm, frame } = await farmOfOneFrame();
-    farm.update({ ...frame, summary: { ...frame.summary, turbines: 6 } });
+    farm.update({ ...frame, summary: { ...frame.summary, turbines: 6, rated_w: 3e6 } });
     const range = space.findNode("ns=1;s=Farm/Power").getPropertyByName("EURange");
     assert.equal(range.readValue().value.value.high, 3);
+  });
+
+  it("gives each turbine the ranges of its type", async () => {
+    const { space, farm, frame } = await farmOfOneFrame();
+    for (const name of ["small", "large"]) farm.addTurbine(name);
+    const [small] = frame.summary.types;
+    const ratings = { ...small.ratings, power_w: 5e6, cut_out_m_s: 25 };
+    const large = { name: "large", ratings, turbines: [{ first: 1, last: 1 }] };
+    const types = [{ ...small, turbines: [{ first: 0, last: 0 }] }, large];
+    farm.update({ ...frame, summary: { ...frame.summary, ratings, types } });
+    const highOf = (path) =>
+      space.findNode(`ns=1;s=${path}`).getPropertyByName("EURange").readValue().value.value.high;
+    const paths = ["Turbine/0/Power", "Turbine/1/Power", "Turbine/0/Flow", "Turbine/1/Flow"];
+    assert.deepEqual([...paths, "Farm/Flow"].map(highOf), [500, 5000, 6, 37.5, 37.5]);
   });
 
   it("shows a gap where its steady clock has missed some time, as in a suspend", async () => {

@@ -195,9 +195,10 @@ asio::awaitable<IssuedOrder> issue(GatewayPool& gateways, CycleEstimate& estimat
 
 // The same order, with the same conditions, for the turbines at which it has expired.
 Submission expired_part(const Submission& submission, const Result& result) {
-  Submission part{
-      .change = submission.change, .cause = submission.cause, .left_out = submission.left_out,
- .power_limits_w = submission.power_limits_w};
+  Submission part{.change = submission.change,
+                  .cause = submission.cause,
+                  .left_out = submission.left_out,
+                  .power_limits_w = submission.power_limits_w};
   const std::size_t count = std::min(result.turbines.size(), submission.turbines.size());
   for (std::size_t position = 0; position < count; ++position) {
     if (!result.turbines[position].has_expired()) continue;

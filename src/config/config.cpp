@@ -11,10 +11,10 @@
 #include <sstream>
 
 #include "config/toml_table.hpp"
+#include "config/type_sections.hpp"
 #include "core/base/errors.hpp"
 #include "core/schedule/array_config.hpp"
 #include "core/schedule/stage.hpp"
-#include "config/type_sections.hpp"
 
 namespace tidal {
 namespace {

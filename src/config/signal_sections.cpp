@@ -12,7 +12,8 @@ namespace tidal {
 namespace {
 
 std::vector<SignalScale> read_sections(TomlTable& root, std::string_view kind, std::size_t most,
-                                       std::set<std::string>& taken, std::vector<SignalScale> signals) {
+                                       std::set<std::string>& taken,
+                                       std::vector<SignalScale> signals) {
   for (TomlTable& section : root.tables(kind)) {
     if (signals.size() == most)
       section.refuse("", fmt::format("is one too many: the most is {}", most));
@@ -43,9 +44,10 @@ SignalCatalog read_catalog(TomlTable& root, const SignalCatalog& inherited) {
   for (const auto& kind : {inherited.inputs, inherited.outputs, faults}) {
     for (const SignalScale& signal : kind) taken.insert(signal.name);
   }
-  SignalCatalog catalog{
-      read_sections(root, "input", max_input_signals - standard_input::count, taken, inherited.inputs),
-      read_sections(root, "output", max_output_signals - standard_output::count, taken, inherited.outputs)};
+  SignalCatalog catalog{read_sections(root, "input", max_input_signals - standard_input::count,
+                                      taken, inherited.inputs),
+                        read_sections(root, "output", max_output_signals - standard_output::count,
+                                      taken, inherited.outputs)};
   for (const SignalScale& fault : read_sections(root, "fault", max_turbine_faults, taken, faults)) {
     catalog.faults.push_back(fault.name);
   }

@@ -40,8 +40,8 @@ void assign(TomlTable& section, TurbineId turbine, TurbineTypes& types) {
   types.indexes[turbine] = static_cast<std::uint16_t>(types.all.size() - 1);
 }
 
-// Gives the last of the types to the section's turbines. They need not exist yet, so that a site can
-// declare the type of those that it is about to add.
+// Gives the last of the types to the section's turbines. They need not exist yet, so that a site
+// can declare the type of those that it is about to add.
 void read_turbines(TomlTable& section, TurbineTypes& types) {
   constexpr const char* form = "must be numbers of turbines, like [12, 13] or \"12..15, 20\"";
   if (!section.has("turbines")) section.refuse("turbines", fmt::format("is missing: it {}", form));
@@ -109,7 +109,8 @@ TurbineType read_type(TomlTable& section, const TurbineTypes& earlier) {
   }
   type.name = read_signal_name(section, "name");
   if (earlier.named(type.name) != nullptr) {
-    section.refuse("name", fmt::format("is {}, as is another type's: give each its own", type.name));
+    section.refuse("name",
+                   fmt::format("is {}, as is another type's: give each its own", type.name));
   }
   const Ratings inherited = type.ratings;
   type.ratings = read_ratings(section.table("ratings"), inherited);

@@ -91,7 +91,7 @@ HostedLibrary::HostedLibrary(int server, Hash fingerprint, const HostOptions& op
     const os::Descriptor memory = open_mailbox(fingerprint);
     send_request(server,
                  {{static_cast<std::uint64_t>(fingerprint), static_cast<std::uint64_t>(identity_),
- static_cast<std::uint64_t>(options_.type)},
+                   static_cast<std::uint64_t>(options_.type)},
                   {memory.number(), process_.tie(false).number()}});
     lost_ = !await_copy();
     if (lost_ && mailbox_->cause.front() != '\0') throw LibraryRefused(mailbox_->cause.data());

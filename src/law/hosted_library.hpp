@@ -14,9 +14,9 @@
 #include <memory>
 
 #include "core/law/discon.hpp"
+#include "core/schedule/turbine_type.hpp"
 #include "law/files.hpp"
 #include "os/realtime.hpp"
-#include "core/schedule/turbine_type.hpp"
 
 namespace tidal::law {
 
@@ -35,7 +35,7 @@ struct HostOptions {
   // A host that gets no processor for this long is given up as lost.
   Duration patience = 30s;
   SignalTable signals{};  // the turbine's, which tell a library about the blades
-  TypeTag type{};  // of the ratings and the signals
+  TypeTag type{};         // of the ratings and the signals
   // Shows the library the oldest x86-64 processor, to find out whether it cares. Off, because it
   // slows every call, and not every machine can do it. Only the test of a library sets it.
   // See journal/law-host.md.

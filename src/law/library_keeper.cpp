@@ -79,8 +79,9 @@ bool LibraryKeeper::update() {
     const auto stage = place.stage_.load();
     if (stage != idle) needs_update_ = true;
     const int most_wakes = place.is_removed_ ? wakes_to_retire_if_removed : wakes_to_retire;
-    if (stage == ready && (++place.unwanted_wakes_ > most_wakes || place.has_died_ ||
-                           place.started_->library.is_lost() || place.started_->type != place.type_)) {
+    if (stage == ready &&
+        (++place.unwanted_wakes_ > most_wakes || place.has_died_ ||
+         place.started_->library.is_lost() || place.started_->type != place.type_)) {
       place.law_ = nullptr;
       place.stage_ = retired;
       wake_.post();

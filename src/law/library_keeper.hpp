@@ -8,15 +8,15 @@
 #pragma once
 
 #include <atomic>
-#include <thread>
 #include <mutex>
+#include <thread>
 
 #include "core/law/library_law.hpp"
 #include "core/unit/state_machine.hpp"
+#include "core/wire/keys.hpp"
 #include "law/hosted_library.hpp"
 #include "law/installed_libraries.hpp"
 #include "os/realtime.hpp"
-#include "core/wire/keys.hpp"
 
 namespace tidal::law {
 

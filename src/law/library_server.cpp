@@ -62,8 +62,9 @@ void LibraryServer::serve() {
   std::map<LawAndType, ServedLaw> laws;
   for (pollfd asked{own_end_.number(), POLLIN}; (asked.revents & POLLHUP) == 0;) {
     if (const std::optional<CopyRequest> request = receive_request(asked.fd)) {
-      const LawAndType wanted{Hash{request->law.fingerprint}, static_cast<TypeTag>(request->law.type)};
- laws[wanted].waiting.push_back({*request});
+      const LawAndType wanted{Hash{request->law.fingerprint},
+                              static_cast<TypeTag>(request->law.type)};
+      laws[wanted].waiting.push_back({*request});
     }
     bool is_busy = false;
     for (auto& [wanted, law] : laws) {

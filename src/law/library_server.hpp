@@ -1,5 +1,5 @@
-// Starts each DISCON library once for all the replicas of a host that have one type of turbine. It is
-// part of their supervisor.
+// Starts each DISCON library once for all the replicas of a host that have one type of turbine. It
+// is part of their supervisor.
 //
 // ROSCO spends 30 to 75 ms on parsing its settings, and a host may have hundreds of replicas. So
 // the first request for a law starts a *template*: a process that has started the library up, and
@@ -15,8 +15,8 @@
 #include <deque>
 #include <future>
 #include <map>
-#include <thread>
 #include <mutex>
+#include <thread>
 
 #include "law/copy_request.hpp"
 #include "law/hosted_library.hpp"

@@ -51,7 +51,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timing, cycle, slot, clock_bound, network_del
                                    drift_ppm, horizon_cycles, ride_through)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Ratings, power_w, speed_urad_s, lowest_speed_urad_s,
                                                 torque_nm, pitch_rate_deg_s, gear_ratio, radius_m,
-                                                inertia_kg_m2, pitch_bandwidth_hz, efficiency, density_kg_m3, cut_in_m_s, cut_out_m_s, best_power_coefficient, best_tip_speed_ratio, gearbox_efficiency)
+                                                inertia_kg_m2, pitch_bandwidth_hz, efficiency,
+                                                density_kg_m3, cut_in_m_s, cut_out_m_s,
+                                                best_power_coefficient, best_tip_speed_ratio,
+                                                gearbox_efficiency)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ResourceUse, controller_cores, plant_cores,
                                                 gateway_cores, controller_pss_kib, steal_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SignalScale, name, unit, counts_per_unit, min, max)
@@ -126,8 +129,9 @@ bool is_possible(const RunInfo& info) {
          std::ranges::all_of(info.retired_turbines, is_a_time, &Retired::second) &&
          std::ranges::all_of(info.export_periods, is_a_time, &ExportPeriod::ordered) &&
          std::ranges::all_of(info.export_periods, is_a_time, &ExportPeriod::ramped) &&
-         is_a_time(info.judged_from) && is_a_time(info.judged_until) && is_possible(TurbineType{info.ratings, info.signals}) &&
- std::ranges::all_of(info.other_types, [](const auto& type) { return is_possible(type); });
+         is_a_time(info.judged_from) && is_a_time(info.judged_until) &&
+         is_possible(TurbineType{info.ratings, info.signals}) &&
+         std::ranges::all_of(info.other_types, [](const auto& type) { return is_possible(type); });
 }
 
 constexpr std::array files_of_a_run = {

@@ -54,8 +54,8 @@ struct RunInfo {
   std::map<TurbineId, TrueTime> retired_turbines;  // each is judged until this time
   bool sync_off = false;
   std::string law{linked_laws().front().name};  // the control law that the units started with
-  Ratings ratings;  // with `signals`, the site's own type
-  std::vector<ExportPeriod> export_periods;  // oldest first
+  Ratings ratings;                              // with `signals`, the site's own type
+  std::vector<ExportPeriod> export_periods;     // oldest first
 
   // Service is judged in this window, and safety wherever there are records. By default the window
   // runs from when every turbine was first commanded until the first plant's records end. Set its

@@ -46,7 +46,7 @@ struct WrittenSite {
   // Addresses that have ceased to run a gateway. The new inventory does not reach those services.
   std::vector<std::string> former_gateways;
   std::vector<TurbineId> missing_maps;  // real turbines that have none yet
-  std::vector<TurbineId> retyped{};  // that have other ratings or signals than their machines
+  std::vector<TurbineId> retyped{};     // that have other ratings or signals than their machines
 };
 
 // With `new_site`, creates a site. Without, updates an existing site's folders from its config. No

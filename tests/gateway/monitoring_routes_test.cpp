@@ -140,10 +140,9 @@ TEST_F(MonitoringApi, CountsARetiredTurbineNowhereAndClearsItsAlarms) {
   const Json refused =
       Json::parse(*call("POST", "curtail", R"({"turbines":[1],"percent":5})").body);
   EXPECT_EQ(refused["results"][0]["reason"], "retired");
-  EXPECT_EQ(parse_curtailment(R"({"turbines":"all","percent":5})", gateway.view().numbers(),
-                              {})
-                .turbines,
-            std::vector<TurbineId>{0});
+  EXPECT_EQ(
+      parse_curtailment(R"({"turbines":"all","percent":5})", gateway.view().numbers(), {}).turbines,
+      std::vector<TurbineId>{0});
 }
 
 TEST_F(MonitoringApi, WritesEachFrameOnceForAllWatchersAndSendsReplicasNothing) {

@@ -222,9 +222,8 @@ Result submit_amid_expiries(const Change& change, int expiries, std::vector<Subm
     if (request.method == "GET") {
       return respond(json_response(R"({"cycle_us": 10000, "cycles": [1000, 1000]})"));
     }
-    Result result =
-        unsent(received.emplace_back(parse_setpoints(request.body, {2}, {})),
-               RequestOutcome::saved, {});
+    Result result = unsent(received.emplace_back(parse_setpoints(request.body, {2}, {})),
+                           RequestOutcome::saved, {});
     if (expiries-- > 0) result.turbines.back() = {1, RequestOutcome::refused, Reason::expired};
     respond(json_response(to_json(result), status_of(result)));
   };

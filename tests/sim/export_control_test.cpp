@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "config/type_sections.hpp"
 #include "core/base/random.hpp"
 #include "core/unit/export_allowance.hpp"
 #include "core/unit/setpoint_state.hpp"
@@ -40,10 +41,14 @@ class LimitedFarm {
 
   // The sea first runs for `head_start`, and then the turbines do for 20 s.
   LimitedFarm(TurbineId count, SeaState sea, const Ratings& ratings, Duration head_start = 0s)
-      : ratings_(ratings), view_(count, cycle, one_type(ratings)) {
+      : LimitedFarm(count, sea, one_type(ratings), head_start) {}
+
+  LimitedFarm(TurbineId count, SeaState sea, const TurbineTypes& types, Duration head_start = 0s)
+      : view_(count, cycle, types) {
     sea.seed *= 1'000;
     for (TurbineId id = 0; id < count; ++id) {
       ++sea.seed;
+      const Ratings& ratings = view_.ratings(id);
       Turbine& turbine = turbines.emplace_back(Turbine{ClosedLoop{sea, cycle, 0ns, ratings}});
       turbine.setpoints() = unlimited(ratings);
       turbine.loop.model.advance(head_start, {});
@@ -94,10 +99,10 @@ class LimitedFarm {
   [[nodiscard]] ExportErrors errors() const {
     FarmOutput farm;
     for (const Turbine& turbine : turbines) farm.merge(turbine.output);
-    return farm.errors(periods_, true_now(), ratings_);
+    return farm.errors(periods_, true_now(), view_.types().own().ratings);
   }
 
-  [[nodiscard]] double rated_w() const { return 1.0 * ratings_.power_w * view_.turbines(); }
+  [[nodiscard]] double rated_w() const { return static_cast<double>(view_.summary(now()).rated_w); }
   [[nodiscard]] gateway::ExportStatus status() const { return controller_.status(view_, now()); }
 
   std::deque<Turbine> turbines;
@@ -131,7 +136,7 @@ class LimitedFarm {
     });
     const bool is_generating = turbine.loop.actuation.mode == Mode::generating;
     const double offered_w =
-        offered_power_w(ratings_, turbine.setpoints(), sensors.flow_mm_s / 1e3);
+        offered_power_w(view_.ratings(id), turbine.setpoints(), sensors.flow_mm_s / 1e3);
     turbine.output.add(true_now(), power_w, is_generating ? offered_w : 0, turbine.setpoints());
     if (!turbine.reports || (cycle_.value + id) % limits::report_period_cycles != 0) return;
     Report report{
@@ -146,6 +151,7 @@ class LimitedFarm {
         .configuration = turbine.state.setpoint_state.configuration,
         .allowance = turbine.state.allowance};
     report.newest.export_order = turbine.state.setpoint_state.export_order;
+    report.type = view_.tag_of(id);
     if (!turbine.samples) report.sample = {};
     if (!turbine.decides) report.decided = {};
     view_.observe(NodeId::replica(id, 0), report, now());
@@ -169,7 +175,6 @@ class LimitedFarm {
   }
 
   Cycle cycle_{1'000};
-  Ratings ratings_;
   gateway::ArrayView view_;
   gateway::ExportController controller_{0};
   std::vector<gateway::LimitOrder> orders_;
@@ -183,6 +188,36 @@ void expect_within_band(const LimitedFarm& farm, bool is_ample = true) {
              errors.over_percent.value_or(NAN));
   EXPECT_LE(errors.over_percent.value_or(100), 0.5);
   EXPECT_LE(errors.under_percent.value_or(is_ample ? 100 : 0), 2);
+}
+
+// Four of the reference model, two of 1.5 MW and a wind turbine.
+TurbineTypes mixed_types() {
+  TomlTable root =
+      TomlTable::parse(read_text_file(TIDAL_SOURCE_DIR "/examples/types/tidal-1500.toml") +
+                           read_text_file(TIDAL_SOURCE_DIR "/examples/types/nrel-5mw.toml"),
+                       "the examples");
+  return read_types(root);
+}
+
+TEST(AMixedFarm, GivesEachTypesRatedPowerInTheFlowThatItIsBuiltFor) {
+  LimitedFarm farm{7, SeaState{.turbulence = 0}, mixed_types()};
+  farm.run(120s);
+  for (const LimitedFarm::Turbine& turbine : farm.turbines) {
+    const Ratings& ratings = turbine.loop.rotor().ratings();
+    EXPECT_NEAR(turbine.metered_w / ratings.power_w, 1, 0.01) << ratings.power_w;
+    EXPECT_LT(turbine.loop.top_speed_rad_s, ratings.overspeed_rad_s()) << ratings.power_w;
+  }
+  EXPECT_NEAR(farm.turbines[4].loop.model.read_sensors().flow_mm_s, 3'450, 50);
+}
+
+TEST(AMixedFarm, KeepsToOneLimitAndUsesAllOfIt) {
+  for (const double part_of_rated : {0.1, 0.5, 0.8}) {
+    LimitedFarm farm{7, SeaState{}, mixed_types()};
+    farm.run(60s);
+    farm.limit(part_of_rated);
+    farm.run(300s);
+    expect_within_band(farm);
+  }
 }
 
 struct FarmCase {

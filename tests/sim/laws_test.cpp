@@ -46,14 +46,14 @@ TEST(OtherRatings, BoundTheLawTheRotorAndTheSetpoints) {
   EXPECT_NEAR(samples.back().sensors.power_w, 700'000, 10'000);
 }
 
-TEST(OtherRatings, ComeFromTheConfigAndMakeNodesRefuseEachOther) {
+TEST(OtherRatings, ComeFromTheConfigAndMakeAnotherType) {
   const ArrayConfig usual = array_config(scenario_with(""));
   SiteConfig site{usual};
   site.array.types.own().ratings = larger;
   site.array.spare_after = ArrayConfig{}.spare_after;  // a scenario's may be too short for a site
   const ArrayConfig read = parse_config(to_toml(site)).array;
-  EXPECT_EQ(read.ratings, larger);
-  EXPECT_NE(plan(read).timing_fingerprint, plan(usual).timing_fingerprint);
+  EXPECT_EQ(read.types.own().ratings, larger);
+  EXPECT_NE(read.types.own().tag(), usual.types.own().tag());
 
   site.array.types.own().ratings.torque_nm = reference_model.torque_nm;
   EXPECT_THROW(plan(site.array), InputError);

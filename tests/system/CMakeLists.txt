@@ -92,6 +92,9 @@ script_test(system.NoHeldOrderOrSharedKeyUndoesAnother SIDE_BY_SIDE python3 tria
             one_key_saves_one_body_at_gateways_that_are_cut_apart)
 script_test(system.AChangedRatingHolds SIDE_BY_SIDE python3 trials_test.py
             a_changed_rating_holds_or_says_why_not)
+script_test(system.AFarmGainsTypesInService SIDE_BY_SIDE python3 types_test.py)
+script_test(system.AFarmOfGroupsGainsTypesInService SIDE_BY_SIDE python3 types_test.py
+            --turbines-per-station 4 --turbines-per-controller 4)
 script_test(system.LocksHoldUnderLoadAndFaults SIDE_BY_SIDE python3 locks_test.py ${tidal})
 script_test(system.NoSetOfOldDisksUndoesAnOrder SIDE_BY_SIDE python3 old_disks_test.py old ${tidal})
 script_test(system.NoSetOfEmptyDisksUndoesAnOrder SIDE_BY_SIDE

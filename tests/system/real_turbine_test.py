@@ -327,6 +327,30 @@ def a_leak_shows_though_a_sensor_had_stopped_the_turbine(site: RealSite) -> None
     site.wait_for_service(1, restarting="bad_sensor")
 
 
+def one_turbine_gains_a_signal_while_the_other_of_its_station_runs(site: RealSite) -> None:
+    signal_keys = 'name = "bearing"\nunit = "degC"\nmin = -5\nmax = 120\n'
+    register = 'table = "input"\naddress = 20\ntype = "int16"\nscale = 0.1\n'
+    new_map = site.devices[1].map(stale_after_ms=1000) + "[[input]]\n" + signal_keys + register
+    (site.site / "maps/1.toml").write_text(new_map + PATIENT.format(60_000))
+    with (site.site / "array.toml").open("a") as config:
+        config.write('[[type]]\nname = "warmer"\nlike = "default"\nturbines = [1]\n')
+        config.write("[[type.input]]\n" + signal_keys)
+    site.edit_config()
+    site.wait_for_service(0)
+    site.stall_stops.clear()
+    detector, before = StallDetector(follows_nodes=False), site.pids([PLANT])
+    for machine in site.addresses:
+        site.deploy(machine)
+        site.services[machine].send_signal(signal.SIGHUP)
+    site.wait_for("its signal", lambda: "bearing" in str(site.status(1).get("inputs")))
+    site.wait_for("its stop", lambda: site.stop_of(1))
+    site.wait_for_service(1, restarting=site.stop_of(1)["cause"])
+    site.wait_for_service(0)
+    stalled_s = sum(end - begin for begin, end in detector.long_stalls())
+    assert all(turbine == 1 for turbine, _ in site.stall_stops) or stalled_s >= CYCLE_US / 1e6
+    assert site.pids([PLANT]) == before and "bearing" not in str(site.status(0))
+
+
 def a_turbine_whose_device_died_at_speed_is_retired(site: RealSite) -> None:
     retire = site.command("retire", "--turbine", 1, "--reload", site.reload_command)
     with paused([site.devices[1].process.pid]):
@@ -368,6 +392,7 @@ STEPS = [
     an_old_disk_revives_no_pass_that_a_later_test_has_cancelled,
     a_dead_device_stops_only_its_own_turbine,
     a_leak_shows_though_a_sensor_had_stopped_the_turbine,
+    one_turbine_gains_a_signal_while_the_other_of_its_station_runs,
     a_leak_is_named_and_its_stop_recorded,
     a_turbine_whose_device_died_at_speed_is_retired,
     the_plcs_stop_by_themselves_when_the_station_dies,

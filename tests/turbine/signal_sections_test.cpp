@@ -25,7 +25,7 @@ SignalCatalog catalog_in(std::string_view text) {
   return read_catalog(root);
 }
 
-TEST(ASitesSignals, SurviveItsConfigAndChangeOnlyWithAStopOfTheArray) {
+TEST(ASitesSignals, SurviveItsConfigAndChangeTheTypeOfItsTurbines) {
   const ArrayConfig plain = loopback_config(2, 3);
   ArrayConfig with = plain;
   with.types.own().signals = catalog_in(declared);
@@ -33,7 +33,7 @@ TEST(ASitesSignals, SurviveItsConfigAndChangeOnlyWithAStopOfTheArray) {
   EXPECT_EQ(parse_config(to_toml(SiteConfig{with})).array.types.own().signals,
             with.types.own().signals);
   EXPECT_NE(with.types.own().tag(), plain.types.own().tag());
-  EXPECT_THROW(require_successor(plain, with), InputError);
+  EXPECT_EQ(retyped(plain.types, with.types, {0, 1}).size(), 2);
 }
 
 TEST(ASitesSignals, MustBeThoseOfTheMap) {

@@ -6,11 +6,29 @@ import type { Severity } from "../parts/Panel";
 import type { Schema } from "./gateways";
 import { frame, newest, turbineCount, type Frame } from "./live";
 
-/** Zeros until the first frame. */
-export const ratings = computed(
-  () =>
+/** They cover every turbine's. Zeros until the first frame. */
+const widestRatings = computed(
+  (): Schema<"Ratings"> =>
     newest.value?.frame.summary.ratings ?? { power_w: 0, speed_urad_s: 0, lowest_speed_urad_s: 0 },
 );
+
+export const types = computed(() => newest.value?.frame.summary.types ?? []);
+
+export const typeOf = (id: number) =>
+  types.value.find((type) => type.turbines.some(({ first, last }) => first <= id && id <= last));
+
+export const ratingsOf = (id: number) => typeOf(id)?.ratings ?? widestRatings.value;
+
+/** The limits that each of these turbines takes. */
+export function commonRatings(chosen: readonly Turbine[]): Schema<"Ratings"> {
+  const all = [...new Set(chosen.map((one) => ratingsOf(one.id)))];
+  if (all.length === 0) return widestRatings.value;
+  return {
+    power_w: Math.min(...all.map((rated) => rated.power_w)),
+    speed_urad_s: Math.min(...all.map((rated) => rated.speed_urad_s)),
+    lowest_speed_urad_s: Math.max(...all.map((rated) => rated.lowest_speed_urad_s)),
+  };
+}
 
 type Columns = Frame["turbines"];
 

@@ -3,7 +3,7 @@ import { useLayoutEffect } from "preact/hooks";
 import { callOnce, type GetBody, type Schema } from "../api/gateways";
 import { poll_ms, useResource } from "../api/resource";
 import { may } from "../api/session";
-import { ratings, stopCauses, type Turbine } from "../api/turbines";
+import { commonRatings, stopCauses, type Turbine } from "../api/turbines";
 import { ranges, turbinesInBrief } from "../format";
 import { selectAll, selection, useShortcut } from "../navigation";
 import { attempt, confirm, pageStop } from "../parts/Dialog";
@@ -106,7 +106,7 @@ export function Operate({ chosen }: { chosen: readonly Turbine[] }) {
   useShortcut("u", actions.run);
   useShortcut("r", actions.restart);
 
-  const limits = limitsOf(ratings.value);
+  const limits = limitsOf(commonRatings(chosen));
   const limit = (name: keyof typeof limits, shortcut: string) => (
     <ValueForm
       quantity={limits[name]}

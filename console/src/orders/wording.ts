@@ -44,7 +44,8 @@ export function describeValues(values: Schema<"Values">): string {
   const { power_limit_w, speed_limit_urad_s, run, parameters = {} } = values;
   return [
     run !== undefined && (run ? "run" : "stop"),
-    power_limit_w !== undefined && `${kilowatts(power_limit_w)} kW`,
+    power_limit_w !== undefined &&
+      `${[...new Set([power_limit_w].flat())].map((one) => kilowatts(one)).join(" or ")} kW`,
     speed_limit_urad_s !== undefined && `${radiansPerSecond(speed_limit_urad_s)} rad/s`,
     ...Object.entries(parameters).map(([name, value]) => `${name} ${number(value)}`),
   ]

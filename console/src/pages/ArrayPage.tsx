@@ -1,10 +1,10 @@
 // The entire array on one screen.
 import { useState } from "preact/hooks";
 import type { Schema } from "../api/gateways";
-import { frame, inServiceCount, turbineCount } from "../api/live";
+import { frame, inServiceCount, newest, turbineCount } from "../api/live";
 import { turbineName } from "../api/names";
 import { poll_ms, useResource } from "../api/resource";
-import { ratings, stateOf, turbines, type Turbine } from "../api/turbines";
+import { ratingsOf, stateOf, turbines, type Turbine } from "../api/turbines";
 import { kilowatts, megawatts, metresPerSecond, number, turbinesInBrief } from "../format";
 import { go, linkTo, select, selectAll, selection } from "../navigation";
 import { Changes } from "../orders/Changes";
@@ -50,6 +50,7 @@ function Totals() {
   const { x, span } = timesOf(history.value ?? { utc_ms: [], step_ms: 1 });
   const { summary } = frame.value ?? {};
   const count = inServiceCount.value;
+  const rated_w = newest.value?.frame.summary.rated_w ?? count * ratingsOf(0).power_w;
   const limit_w = frame.value && totalLimit(frame.value);
 
   return (
@@ -66,7 +67,7 @@ function Totals() {
           label="Power and its limit, in MW"
           {...{ x, span }}
           lines={[{ values: power_w }, { values: power_limit_w, isOrder: true }]}
-          atLeast={[0, count * ratings.value.power_w]}
+          atLeast={[0, rated_w]}
           per={1e6}
         />
       </Panel>
@@ -124,9 +125,9 @@ function cellOf(turbine: Turbine): Cell {
   if (turbine.state === "retired") {
     return { label: `Turbine ${name}: ${label}`, class: "retired", content: name };
   }
-  const share = (watts: number) =>
-    `${Math.round(Math.max(0, (100 * watts) / ratings.value.power_w))}%`;
-  const isLimited = power_limit_w !== undefined && power_limit_w < ratings.value.power_w;
+  const rated_w = ratingsOf(id).power_w;
+  const share = (watts: number) => `${Math.round(Math.max(0, (100 * watts) / rated_w))}%`;
+  const isLimited = power_limit_w !== undefined && power_limit_w < rated_w;
   return {
     label: `Turbine ${name}: ${label}${isLimited ? `, limit ${kilowatts(power_limit_w)} kW` : ""}`,
     class: `${severity ?? ""} ${power_w === undefined ? "hatched" : ""}`,

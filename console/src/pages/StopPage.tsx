@@ -116,6 +116,7 @@ function Recorded({ recording, isWhole }: { recording: Recording; isWhole: boole
 
   return (
     <Trends
+      turbine={recording.turbine}
       x={x}
       span={[first, last + 1]}
       measured={{

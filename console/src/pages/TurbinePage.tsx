@@ -5,7 +5,7 @@ import { turbineCount, utc_ms } from "../api/live";
 import { hostName, turbineName } from "../api/names";
 import { fast_poll_ms, poll_ms, useResource, type Resource } from "../api/resource";
 import { may } from "../api/session";
-import { stateOf, stopCauses, turbines } from "../api/turbines";
+import { stateOf, stopCauses, turbines, typeOf, types } from "../api/turbines";
 import {
   count,
   dateAndTime,
@@ -115,6 +115,7 @@ function Heading({ id, unit }: { id: number; unit?: Unit }) {
       </button>
       <h1>Turbine {turbineName(id)}</h1>
       {turbineName(id) !== `${id}` && <small>number {id}</small>}
+      {types.value.length > 1 && <small data-testid="type">type {typeOf(id)?.name}</small>}
       <span class={`marked state ${severity ?? ""}`} data-testid="state">
         {severity && <Mark severity={severity} />}
         {label}
@@ -127,6 +128,12 @@ function Heading({ id, unit }: { id: number; unit?: Unit }) {
           {unit.stops_often && <Mark severity="medium" />}
           {count(unit.released_stops, "stop")} ridden through ·{" "}
           {count(unit.deputy_commands ?? 0, "deputy command")}
+        </span>
+      )}
+      {unit?.types_differ && (
+        <span class="marked">
+          <Mark severity="medium" />
+          Its machines have different types for it
         </span>
       )}
       {unit?.faults && (
@@ -174,6 +181,7 @@ function TurbineTrends(props: { id: number; history: Schema<"TurbineHistory">; s
   });
   return (
     <Trends
+      turbine={props.id}
       {...{ x, span }}
       measured={history}
       ordered={{ power_w: { name: "limit", values: history.power_limit_w } }}

@@ -1,7 +1,7 @@
 // Trends and strips of events, one above the other on a common axis.
 import { useState } from "preact/hooks";
 import type { Schema } from "../api/gateways";
-import { ratings } from "../api/turbines";
+import { ratingsOf } from "../api/turbines";
 import { number } from "../format";
 import type { Severity } from "./Panel";
 import { Plot, type PlotProps, type Values } from "./Plot";
@@ -28,6 +28,7 @@ export interface Strip {
 }
 
 interface Props extends Pick<PlotProps, "x" | "span" | "rules"> {
+  turbine: number;
   measured: Record<Signal, Values>;
   /** Dashed beside a measurement, with the word for it. */
   ordered: Partial<Record<Signal, { name: string; values: Values }>>;
@@ -40,7 +41,7 @@ interface Props extends Pick<PlotProps, "x" | "span" | "rules"> {
 
 function Trend(props: Props & { name: Signal; cursor?: number; onCursor: PlotProps["onCursor"] }) {
   const { name, x, span, rules, measured, ordered, readings, tickLabel, cursor, onCursor } = props;
-  const { label, unit, per, digits, atLeast } = signalsFor(ratings.value)[name];
+  const { label, unit, per, digits, atLeast } = signalsFor(ratingsOf(props.turbine))[name];
   const order = ordered[name];
   const lines = [{ values: measured[name] }, ...(order ? [{ ...order, isOrder: true }] : [])];
   return (
@@ -75,7 +76,7 @@ export function Trends(props: Props) {
 
   return (
     <div class="trends">
-      {(Object.keys(signalsFor(ratings.value)) as Signal[]).map((name) => (
+      {(Object.keys(signalsFor(ratingsOf(props.turbine))) as Signal[]).map((name) => (
         <Trend {...props} name={name} cursor={cursor} onCursor={setCursor} />
       ))}
       {strips.map(({ label, marks }) => (

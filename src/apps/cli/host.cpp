@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include "apps/cli/commands.hpp"
+#include "apps/cli/first_laws.hpp"
 #include "apps/cli/service.hpp"
 #include "config/toml_table.hpp"
 #include "core/schedule/stage.hpp"
@@ -22,7 +23,6 @@
 #include "site/secrets.hpp"
 #include "site/supervisor/data_folder.hpp"
 #include "site/supervisor/supervisor.hpp"
-#include "apps/cli/first_laws.hpp"
 
 namespace tidal {
 namespace {
@@ -243,10 +243,10 @@ class RunningShare {
       launch_.schedule = std::move(schedule);
       launch_.keyring = std::move(keyring);
       publish();
-      log_line(is_new_plan  ? "The new plan is in force."
- : has_new_types ? "The new types are in force."
-               : is_renamed ? "The new names are in force."
-                            : "The new keyring is in force.");
+      log_line(is_new_plan     ? "The new plan is in force."
+               : has_new_types ? "The new types are in force."
+               : is_renamed    ? "The new names are in force."
+                               : "The new keyring is in force.");
     } catch (const InputError& error) {
       log_line(fmt::format("Keeping the old {}: {}",
                            text == config_text_ ? "keyring" : "config and keyring", error.what()));

@@ -197,7 +197,8 @@ lab::LawTrial try_here_and_in_a_controller(const InstalledLaw& law, const Instal
 
 // Under the array's own timing and ratings, beside the law that most of its turbines run. If that
 // is a library, it is tried beside the build's first law.
-lab::LawTrial try_for_array(const std::string& name, const gateway::LawsInService& service, const TurbineType& type) {
+lab::LawTrial try_for_array(const std::string& name, const gateway::LawsInService& service,
+                            const TurbineType& type) {
   if (tidal::find_law(os::installed_laws(), name) == nullptr &&
       std::ranges::count(service.laws, name, &gateway::LawFacts::name) > 0) {
     throw InputError(
@@ -284,11 +285,9 @@ void test_law(const LawTestFlags& flags, bool asks_array) {
   } else {
     const ArrayConfig site = flags.config ? read_config(*flags.config).array : ArrayConfig{};
     const TurbineType& type = chosen_type(site.types, flags.type, site.turbines_in_service());
-    if (library)
-      return print_trial(flags.law, try_library_at(site.timing, type, library));
+    if (library) return print_trial(flags.law, try_library_at(site.timing, type, library));
     trial = try_here_and_in_a_controller(os::installed_law(flags.law),
-                                         os::installed_law(flags.against), site.timing,
-                                         type);
+                                         os::installed_law(flags.against), site.timing, type);
   }
   write_text(flags.out, lab::trial_html(trial));
   fmt::print("{}The plots are in {}.\n", lab::trial_table(trial), flags.out);

@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <fmt/ranges.h>
 #include <nlohmann/json.hpp>
 #include <thread>
-#include <fmt/ranges.h>
 
 #include "apps/cli/gateway_flags.hpp"
 #include "client/terminal.hpp"
@@ -154,10 +154,11 @@ void add_type_option(CLI::App& command, std::string& name) {
       ->type_name("NAME");
 }
 
-law::LibraryTrial try_library_at(const Timing& timing, const TurbineType& type, const law::FileSource& files) {
+law::LibraryTrial try_library_at(const Timing& timing, const TurbineType& type,
+                                 const law::FileSource& files) {
   show_progress("trying the library on the simulated rotor", 0);
-  law::LibraryTrial trial = law::try_library(
-      files, {host_options(timing, type), timing.slot / lab::steps_per_slot});
+  law::LibraryTrial trial =
+      law::try_library(files, {host_options(timing, type), timing.slot / lab::steps_per_slot});
   clear_progress();
   return trial;
 }

@@ -16,6 +16,7 @@ const TurbineType& chosen_type(const TurbineTypes& types, const std::string& nam
                                std::span<const TurbineId> turbines);
 void add_type_option(CLI::App& command, std::string& name);
 
-law::LibraryTrial try_library_at(const Timing& timing, const TurbineType& type, const law::FileSource& files);
+law::LibraryTrial try_library_at(const Timing& timing, const TurbineType& type,
+                                 const law::FileSource& files);
 
 }  // namespace tidal

@@ -98,7 +98,7 @@ struct SeenFlags {
 // Exits with 1 unless the change is saved.
 void submit_order(const OrderFlags& flags, const Change& change, const SeenFlags& seen = {},
                   std::optional<StopCause> cause = {}, GatewaySet left_out = {},
- const std::function<void(gateway::Submission&)>& complete = {}) {
+                  const std::function<void(gateway::Submission&)>& complete = {}) {
   // A submission finds the best gateway itself, and a stop must not wait for one that hangs.
   gateway::Client client{flags.access()};
   const auto submit_to = [&](const std::vector<TurbineId>& turbines) {
@@ -144,7 +144,8 @@ struct SetFlags {
 constexpr double urad_per_rad = 1e6;
 
 Change change_of(const SetFlags& flags) {
-  const Ratings rated = flags.power_w || flags.speed_rad_s ? fetch_summary(flags.order).ratings : Ratings{};
+  const Ratings rated =
+      flags.power_w || flags.speed_rad_s ? fetch_summary(flags.order).ratings : Ratings{};
   const auto rounded = [](double value) { return static_cast<std::int32_t>(std::lround(value)); };
   Change change;
   if (flags.power_w) {

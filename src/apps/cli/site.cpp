@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "apps/cli/commands.hpp"
+#include "apps/cli/first_laws.hpp"
 #include "apps/cli/wiring_flags.hpp"
 #include "client/client.hpp"
 #include "client/terminal.hpp"
@@ -15,7 +16,6 @@
 #include "site/doctor.hpp"
 #include "site/init.hpp"
 #include "site/keys.hpp"
-#include "apps/cli/first_laws.hpp"
 
 namespace tidal {
 namespace {
@@ -160,7 +160,8 @@ void add_init_command(CLI::App& app) {
   command->callback([flags] {
     const bool is_new = flags->new_site.turbines > 0;
     const std::filesystem::path site = flags->site;
-    if (!is_new && exists(site / "array.toml")) require_first_laws(site / "array.toml", site / "laws");
+    if (!is_new && exists(site / "array.toml"))
+      require_first_laws(site / "array.toml", site / "laws");
     print_site(init_site(flags->site, is_new ? std::optional{flags->new_site} : std::nullopt),
                *flags);
   });

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "apps/cli/commands.hpp"
+#include "apps/cli/first_laws.hpp"
 #include "apps/cli/service.hpp"
 #include "apps/cli/wiring_flags.hpp"
 #include "client/client.hpp"
@@ -26,7 +27,6 @@
 #include "site/peer_probe.hpp"
 #include "site/secrets.hpp"
 #include "site/supervisor/supervisor.hpp"
-#include "apps/cli/first_laws.hpp"
 
 namespace tidal {
 namespace {
@@ -339,7 +339,9 @@ class LiveConfig {
       names_ = names;
       record_retired(next, began);
       answer_for_idle_hosts();
-      log_line(fmt::format("The new {} in force.", is_new_plan ? "plan is" : has_new_types ? "types are" : "names are"));
+      log_line(fmt::format("The new {} in force.", is_new_plan     ? "plan is"
+                                                   : has_new_types ? "types are"
+                                                                   : "names are"));
       if (has_new_types) record_types();
     } catch (const InputError& error) {
       log_line(fmt::format("Keeping the old plan: {}", error.what()));

@@ -83,7 +83,8 @@ class ValueRestore {
     for (TurbineId turbine = 0; turbine < numbers_.count; ++turbine) {
       if (present_[turbine] == Json::object()) wanted_[turbine] = Json::object();
       if (wanted_[turbine].is_null()) counts.left_out.insert(turbine);
-      if (wanted_[turbine].contains("setpoints")) fit_to_ratings(wanted_[turbine]["setpoints"], types_.of(turbine).ratings);
+      if (wanted_[turbine].contains("setpoints"))
+        fit_to_ratings(wanted_[turbine]["setpoints"], types_.of(turbine).ratings);
     }
     end_state_ = wanted_;
   }

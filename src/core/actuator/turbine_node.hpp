@@ -68,7 +68,7 @@ struct TurbineStart {
   std::optional<TurbineDiskState> disk_state;  // nothing if the disk is empty or corrupt
   std::optional<Proof> retained;               // from memory that has outlived the last process
   Cycle first_cycle;                           // where to start without a disk state
-  std::uint64_t life = 0;  // how often its station has replaced it
+  std::uint64_t life = 0;                      // how often its station has replaced it
 
   [[nodiscard]] std::optional<Proof> proof() const {
     if (retained) return retained;
@@ -189,7 +189,8 @@ template <ControlledObject Object>
 TurbineNode<Object>::TurbineNode(const NodeConfig& node_config, const TurbineStart& start,
                                  Object object, const TurbineDiskState& saved, ArrayTime guess)
     : timetable_(node_config.timetable),
-      links_(node_config.self, node_config.self.unit, start.incarnation, node_config.peers, start.life),
+      links_(node_config.self, node_config.self.unit, start.incarnation, node_config.peers,
+             start.life),
       guess_(guess),
       earlier_lead_(saved.lead > 0ns && is_within_max_duration(saved.lead) ? saved.lead : 0ns),
       object_(std::move(object)),

@@ -23,7 +23,8 @@ Incarnation incarnation_of(Incarnation process, TurbineId unit, std::uint64_t li
   return Incarnation{std::bit_cast<std::array<std::uint64_t, 2>>(tag)[0] | 1U};
 }
 
-UnitLinks::UnitLinks(NodeId self, TurbineId unit, Incarnation process, std::span<const Peer> peers, std::uint64_t life)
+UnitLinks::UnitLinks(NodeId self, TurbineId unit, Incarnation process, std::span<const Peer> peers,
+                     std::uint64_t life)
     : self_(self),
       unit_(unit),
       group_{unit},

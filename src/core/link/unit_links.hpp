@@ -31,7 +31,7 @@ class UnitLinks {
  public:
   // `self` is a part of the unit, a gateway or a monitor. The peers are those of its node.
   UnitLinks(NodeId self, TurbineId unit, Incarnation process, std::span<const Peer> peers,
- std::uint64_t life = 0);
+            std::uint64_t life = 0);
 
   // Applies a new plan. This does not allocate for a part of the unit.
   void relink(std::span<const Peer> peers);

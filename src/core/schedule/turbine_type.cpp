@@ -41,8 +41,8 @@ double TurbineType::potential_power_w(double flow_m_s) const {
 
 std::optional<RatingsFault> fault_in(const Ratings& ratings) {
   if (ratings.lowest_speed_urad_s > ratings.speed_urad_s) {
-    return {{"lowest_speed_urad_s",
-             fmt::format("is above the rated speed: lower it to {} or less", ratings.speed_urad_s)}};
+    return {{"lowest_speed_urad_s", fmt::format("is above the rated speed: lower it to {} or less",
+                                                ratings.speed_urad_s)}};
   }
   const double needed_nm =
       ratings.power_w / ratings.watts_per_torque_and_speed() / ratings.speed_rad_s();

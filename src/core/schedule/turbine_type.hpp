@@ -8,10 +8,10 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
-#include <optional>
 
 #include "core/schedule/ratings.hpp"
 #include "core/schedule/signal_catalog.hpp"

@@ -55,7 +55,8 @@ void EnergyLog::change(const std::function<void()>& work) try {
 
 // What a meter counted in a gap may be from before a derating, so the highest rating stays.
 void EnergyLog::follow(const TurbineTypes& types) {
-  for (const auto& [turbine, maker] : makers_) highest_w_[turbine] = rules_for(turbine).ratings.power_w;
+  for (const auto& [turbine, maker] : makers_)
+    highest_w_[turbine] = rules_for(turbine).ratings.power_w;
   types_ = types;
   for (auto& [turbine, maker] : makers_) maker.follow(rules_for(turbine));
   for (auto& [turbine, gaps] : gaps_) gaps.reset();
@@ -174,7 +175,8 @@ void EnergyLog::prune(UtcTime now) {
 const std::vector<EnergyGap>& EnergyLog::gaps_of(TurbineId turbine) {
   std::optional<std::vector<EnergyGap>>& gaps = gaps_.at(turbine);
   if (!gaps)
-    gaps = gaps_between(tables_->covers(turbine), tables_->successions(turbine), rules_for(turbine).ratings);
+    gaps = gaps_between(tables_->covers(turbine), tables_->successions(turbine),
+                        rules_for(turbine).ratings);
   return *gaps;
 }
 

@@ -84,12 +84,17 @@ void require_restraint(const ExportStatus& before, std::int64_t limit_w, std::in
 Json entry_of(const LimitOrder& order, const std::string& by) {
   Json replaces = Json::array();
   for (const ExportOrder each : order.replaces) replaces.push_back(each.value);
-  return {{"ordinal", order.ordinal.value}, {"limit_w", or_null(order.limit_w)},
-          {"ramp_w_s", order.ramp_w_s},     {"from_w", order.from_w},
-          {"replaces", replaces},           {"in_service", order.in_service},
-          {"numbered", order.numbered},     {"outranks_earlier", order.outranks_earlier},
-          {"given_in", order.given_in},     {"by", by},
- {"most_share_w", or_null(order.most_share_w)}};
+  return {{"ordinal", order.ordinal.value},
+          {"limit_w", or_null(order.limit_w)},
+          {"ramp_w_s", order.ramp_w_s},
+          {"from_w", order.from_w},
+          {"replaces", replaces},
+          {"in_service", order.in_service},
+          {"numbered", order.numbered},
+          {"outranks_earlier", order.outranks_earlier},
+          {"given_in", order.given_in},
+          {"by", by},
+          {"most_share_w", or_null(order.most_share_w)}};
 }
 
 ExportOrder ordinal_of(const LedgerEntry& entry) {

@@ -420,9 +420,9 @@ Summary ArrayView::empty_summary(LocalTime now) const {
           .cycle_length = cycle_length_,
           .turbines = turbines() - numbers_.retired.size(),
           .ratings = widest_,
- .rated_w = rated_w_,
- .types = types_,
- .numbered = turbines()};
+          .rated_w = rated_w_,
+          .types = types_,
+          .numbered = turbines()};
 }
 
 Summary ArrayView::summary(LocalTime now) const {

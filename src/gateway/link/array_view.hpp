@@ -245,7 +245,7 @@ struct Summary {
   std::size_t stops_often = 0;
   std::array<std::size_t, turbine_states> turbines_by_state{};
   std::array<std::size_t, replicas_per_unit + 1> units_by_reintegrated_replicas{};
-  Ratings ratings;  // the widest of the turbines in service
+  Ratings ratings;           // the widest of the turbines in service
   std::int64_t rated_w = 0;  // of all of those
   std::shared_ptr<const TurbineTypes> types{};
   TurbineId numbered = 0;  // the turbines, including the retired ones

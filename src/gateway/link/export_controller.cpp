@@ -192,7 +192,7 @@ bool ExportController::raises_shares(const ArrayView& array,
   const LimitOrder order{.limit_w = limit_w,
                          .in_service = array.numbers().in_service().size(),
                          .numbered = array.turbines(),
- .most_share_w = array.widest_ratings().power_w};
+                         .most_share_w = array.widest_ratings().power_w};
   return share_of(order, array.turbines(), array.types().own().ratings).value_or(no_export_share) >
          shares_.newest(array).power_w;
 }
@@ -232,7 +232,7 @@ std::optional<LimitOrder> ExportController::order_for(const ArrayView& array,
                     .in_service = array.numbers().in_service().size(),
                     .numbered = array.turbines(),
                     .given_in = present_generations(turbines),
- .most_share_w = array.widest_ratings().power_w};
+                    .most_share_w = array.widest_ratings().power_w};
 }
 
 bool ExportController::has_order_since(LocalTime time, const ArrayView& array, LocalTime now) {

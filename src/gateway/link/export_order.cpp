@@ -55,7 +55,8 @@ std::optional<std::int32_t> share_of(const LimitOrder& order, TurbineId numbered
   const std::size_t added = std::max(numbered, order.numbered) - order.numbered;
   const double turbines = static_cast<double>(std::max<std::size_t>(order.in_service + added, 1));
   const double share_w = static_cast<double>(*order.limit_w) * export_aim / turbines;
-  return static_cast<std::int32_t>(std::clamp<double>(share_w, 0, order.most_share_w.value_or(ratings.power_w)));
+  return static_cast<std::int32_t>(
+      std::clamp<double>(share_w, 0, order.most_share_w.value_or(ratings.power_w)));
 }
 
 void OrderHistory::add(const LimitOrder& order) {

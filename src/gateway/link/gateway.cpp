@@ -686,7 +686,7 @@ KnownStops Gateway::undoable_stops(const PendingSubmission& pending, std::size_t
 Request Gateway::request_for(const PendingSubmission& pending, const Subrequest& subrequest,
                              const TurbineView& view) const {
   Request request{pending.result.id, subrequest.expiry,
- pending.submission.change_for(pending.submission.turbines[subrequest.position])};
+                  pending.submission.change_for(pending.submission.turbines[subrequest.position])};
   request.lost_latch = {pending.submission.lost_latch};
   request.only_stop = {pending.submission.only_restrains &&
                        raises_a_limit(view.newest.setpoints, request.change)};
@@ -811,7 +811,8 @@ Reason Gateway::check(TurbineId turbine, const PendingSubmission& pending,
                       const Subrequest& subrequest, LocalTime now) const {
   const Submission& submission = pending.submission;
   const Change& change = submission.change;
-  if (!is_valid(submission.change_for(turbine), view_.ratings(turbine), laws_)) return Reason::out_of_range;
+  if (!is_valid(submission.change_for(turbine), view_.ratings(turbine), laws_))
+    return Reason::out_of_range;
   if (view_.numbers().is_retired(turbine)) return Reason::retired;
   const bool goes_alone = is_bare_stop(change) || is_sent_in_two(submission, subrequest);
   const bool outlasts_hang = goes_alone && !subrequest.saved_stop && !submission.is_sent_on;

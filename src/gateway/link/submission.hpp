@@ -7,19 +7,19 @@
 #pragma once
 
 #include <array>
+#include <functional>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
-#include <functional>
-#include <map>
 
 #include "core/base/time.hpp"
+#include "core/schedule/turbine_type.hpp"
 #include "gateway/link/call_deadline.hpp"
 #include "gateway/link/known_stops.hpp"
 #include "record/names.hpp"
-#include "core/schedule/turbine_type.hpp"
 
 namespace tidal::gateway {
 

@@ -6,13 +6,13 @@
 #include <nlohmann/json.hpp>
 
 #include "config/signal_sections.hpp"
+#include "config/type_sections.hpp"
 #include "core/schedule/rating_keys.hpp"
 #include "gateway/http/fields.hpp"
 #include "gateway/orders/json.hpp"
 #include "gateway/orders/known_laws.hpp"
 #include "gateway/orders/setpoints.hpp"
 #include "os/this_build.hpp"
-#include "config/type_sections.hpp"
 
 namespace tidal {
 
@@ -139,7 +139,8 @@ LawsInService laws_in_service(const ArrayView& array, const ArrayConfig& config,
   LawsInService service{{},
                         array.numbers().in_service().size(),
                         config.timing,
-                        config.types, array.numbers().in_service()};
+                        config.types,
+                        array.numbers().in_service()};
   for (const InstalledLaw& law : known_laws()) facts_for(service.laws, law.fingerprint);
   for (TurbineId turbine = 0; turbine < array.turbines(); ++turbine) {
     const TurbineView view = array.turbine(turbine, now);
@@ -162,7 +163,8 @@ std::string to_json(const LawsInService& service) {
             {"turbines", service.turbines},
             {"cycle_us", service.timing.cycle / 1us},
             {"slot_us", service.timing.slot / 1us}};
-  const TurbineType& first = service.types.of(service.in_service.empty() ? 0 : service.in_service[0]);
+  const TurbineType& first =
+      service.types.of(service.in_service.empty() ? 0 : service.in_service[0]);
   for_each_rating(first.ratings,
                   [&](auto key, auto value, auto... /*range*/) { body["ratings"][key] = value; });
   if (!first.signals.empty()) body["signals"] = to_toml(first.signals);

@@ -7,13 +7,13 @@
 #include <iterator>
 #include <nlohmann/json.hpp>
 
+#include "config/type_sections.hpp"
 #include "gateway/http/fields.hpp"
 #include "gateway/link/shown_readings.hpp"
 #include "gateway/locks/lock_table.hpp"
 #include "gateway/orders/json.hpp"
 #include "gateway/orders/setpoints.hpp"
 #include "os/this_build.hpp"
-#include "config/type_sections.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -189,9 +189,9 @@ TurbineTypes types_in(const nlohmann::json& listed, const Ratings& widest) {
   TurbineTypes types = one_type(widest);
   for (const auto& each : listed) {
     const auto& rated = each.at("ratings");
-    types.all.push_back(
-        {.ratings = {rated.at("power_w"), rated.at("speed_urad_s"), rated.at("lowest_speed_urad_s")},
-         .name = each.at("name")});
+    types.all.push_back({.ratings = {rated.at("power_w"), rated.at("speed_urad_s"),
+                                     rated.at("lowest_speed_urad_s")},
+                         .name = each.at("name")});
     for (const auto& row : each.at("turbines")) {
       const std::size_t end = row.at("last").get<TurbineId>() + 1U;
       types.indexes.resize(std::max(types.indexes.size(), end));

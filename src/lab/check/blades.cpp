@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <utility>
 #include <set>
+#include <utility>
 
 #include "lab/check/promises.hpp"
 #include "plant/simulated_device.hpp"

@@ -98,7 +98,8 @@ std::string SignalRows::text_of(TurbineId turbine, const OpenRow& row) const {
               : ",,,";
   for (const std::optional<std::size_t>& index : its.outputs) {
     const std::optional<std::int32_t> counts = index ? obeyed.further.at(*index) : std::nullopt;
-    counts ? put(text, type.signals.outputs[index.value_or(0)].from_counts(*counts)) : put(text, "");
+    counts ? put(text, type.signals.outputs[index.value_or(0)].from_counts(*counts))
+           : put(text, "");
   }
   if (row.measurements.empty()) return text + fmt::format(",{},", fmt::join(suspects, " "));
   const InputHealth health = health_of(row.measurements, type.signals);

@@ -34,7 +34,7 @@ Libraries libraries_for(const ControllerArgs& args) {
                                    .cycle = timing.cycle,
                                    .call_budget = std::max<Duration>(2 * timing.slot, 2ms),
                                    .signals = unit.signals,
- .type = unit.type};
+                                   .type = unit.type};
     libraries.try_emplace(unit.self.unit, args.laws_folder, inherited::libraries, options,
                           "turbine " + std::to_string(unit.self.unit));
   }
@@ -54,7 +54,8 @@ std::vector<UnitStart> unit_starts(const ControllerArgs& args, const GroupStore&
   for (const NodeConfig& config : args.node.units) {
     const TurbineId unit = config.self.unit;
     libraries.at(unit).follow(config);
-    units.push_back({config, store.found(unit), libraries.at(unit).laws(), args.first_laws.at(units.size())});
+    units.push_back(
+        {config, store.found(unit), libraries.at(unit).laws(), args.first_laws.at(units.size())});
   }
   const auto is_left_out = [left_out](const UnitStart& unit) {
     return (left_out & bit_of(unit.config.self.unit, unit.config.group)) != 0;

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "core/group/station.hpp"
-#include "os/shell/turbine_slot.hpp"
 #include "os/shell/shell.hpp"
+#include "os/shell/turbine_slot.hpp"
 
 namespace tidal::os {
 

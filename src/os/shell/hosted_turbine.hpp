@@ -72,7 +72,7 @@ class HostedTurbineOf final : public HostedTurbine {
                   .disk_state = setting.found,
                   .retained = setting.retained.read(),
                   .first_cycle = setting.plant.first_cycle,
- .life = setting.life},
+                  .life = setting.life},
                  std::move(object)),
         energy_j_(setting.energy_j),
         to_save_{id(), turbine_.disk_state()} {

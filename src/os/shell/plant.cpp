@@ -287,8 +287,10 @@ void run_turbines(const ChildContext& context, const TurbineMaker& make) {
     for (const NodeConfig& config : node.units) {
       const TurbineId id = config.self.unit;
       const NodeShell& shell = group.shell();
-      auto slot = std::make_unique<TurbineSlot>(TurbineSetting{config, args, shell.first_incarnation(), shell.now(), store.found(id),
-                meters.energy_j(id), retained.of(id), shell.controls()}, make);
+      auto slot = std::make_unique<TurbineSlot>(
+          TurbineSetting{config, args, shell.first_incarnation(), shell.now(), store.found(id),
+                         meters.energy_j(id), retained.of(id), shell.controls()},
+          make);
       group.add(*slot);
       slots.emplace(id, slot.get());
       turbines.push_back(std::move(slot));

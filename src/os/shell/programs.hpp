@@ -39,7 +39,7 @@ struct ControllerArgs {
   std::uint8_t disk_turn = 0;  // staggers saves: see assign_disk_turns
   std::uint32_t site_id = 0;
   MemoryWindow mailbox;
-  std::string laws_folder;  // as in a LaunchPlan
+  std::string laws_folder;       // as in a LaunchPlan
   std::vector<Hash> first_laws;  // of each of the units, if it has never run
 };
 

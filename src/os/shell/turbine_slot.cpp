@@ -62,8 +62,8 @@ void TurbineSlot::replace(const NodeConfig& config, const PlantArgs& plant, Loca
   // A device may be slow to close and to open, and the others' states are saved meanwhile.
   next.reset();
   type_ = config.type;
-  next = make_({config, plant, incarnation_, now, last, energy_between_j_, retained_, controls_,
-                ++life_});
+  next = make_(
+      {config, plant, incarnation_, now, last, energy_between_j_, retained_, controls_, ++life_});
   lock.lock();
   next->resume_recording(recording_);
   turbine_ = std::move(next);

@@ -5,11 +5,12 @@
 //
 //   any thread   `withdraw`, and once `is_withdrawn`, `replace`
 //   the saver    saves the new turbine's state, which admits it
-//   the cycle    `follow` before each wake, which takes the turbine out of its station or puts it in
+//   the cycle    `follow` before each wake, which takes the turbine out of its station or puts it
+//   in
 #pragma once
 
-#include "os/shell/hosted_turbine.hpp"
 #include "core/group/station.hpp"
+#include "os/shell/hosted_turbine.hpp"
 
 namespace tidal::os {
 
@@ -21,7 +22,7 @@ class TurbineSlot final : public HostedTurbine {
   // For the cycle's thread, which may use only the `present` turbine. That may be null.
   [[nodiscard]] HostedTurbine* present() const { return present_; }
   void start() { present_ = wanted_.load(); }  // before the station does
-  bool follow(Station& station);  // returns whether a turbine has joined
+  bool follow(Station& station);               // returns whether a turbine has joined
 
   [[nodiscard]] TypeTag type() const { return type_; }
   void withdraw();

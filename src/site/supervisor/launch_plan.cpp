@@ -9,12 +9,12 @@
 #include <map>
 
 #include "core/schedule/array_config.hpp"
+#include "law/installed_libraries.hpp"
 #include "os/group_store.hpp"
 #include "os/shell/programs.hpp"
 #include "os/sockets.hpp"
 #include "os/store.hpp"
 #include "os/this_build.hpp"
-#include "law/installed_libraries.hpp"
 
 namespace tidal {
 namespace {
@@ -231,7 +231,7 @@ os::LanesArgs lanes_args(const ProcessSpec& spec, const LaunchPlan& launch,
     std::vector<Peer> peers = peers_of(replica, launch.schedule, launch.keyring);
     std::ranges::transform(peers, peers.begin(), with_envelope_keys);
     lane->replicas.push_back({replica.node, resources.mailbox, std::move(peers),
- launch.schedule.units[replica.node.unit].group.size});
+                              launch.schedule.units[replica.node.unit].group.size});
   }
   return args;
 }
@@ -347,7 +347,8 @@ void require_same_groups(const LaunchPlan& launch) {
   if (launch.share.hosts.empty()) return;
   for (const auto& parent : {launch.data, launch.data / released_folder_name}) {
     std::error_code absent;
-    for (const std::filesystem::path& folder : std::filesystem::directory_iterator{parent, absent}) {
+    for (const std::filesystem::path& folder :
+         std::filesystem::directory_iterator{parent, absent}) {
       const std::optional<TurbineId> first = first_unit_in(folder);
       if (!first || *first >= launch.schedule.units.size()) continue;
       // If the folder's unit begins no group now, any state in it names the wrong unit.
@@ -366,19 +367,15 @@ void publish_args(os::SharedArgs& shared_args, const ProcessSpec& spec, const La
     const NodeResources resources = resources_of(self);
     std::vector<NodeConfig> units = unit_configs_of(self, launch.schedule, launch.keyring);
     node_configs.insert(node_configs.end(), units.begin(), units.end());
-    return os::NodeArgs{
-        std::move(units),
-        launch.crystal_of(self),
-        origin,
-        launch.sync,
-        resources.core,
-        resources.records};
+    return os::NodeArgs{std::move(units), launch.crystal_of(self), origin,
+                        launch.sync,      resources.core,          resources.records};
   };
   std::vector<std::byte> bytes;
   if (const Instance self = spec.nodes.front(); self.node.is_replica()) {
-    os::pack(os::ControllerArgs{node_args(self), spec.data_folder, spec.disk_turn, launch.site_id,
-                                resources_of(self).mailbox, launch.laws, first_laws_of(spec, launch)},
-             bytes);
+    os::pack(
+        os::ControllerArgs{node_args(self), spec.data_folder, spec.disk_turn, launch.site_id,
+                           resources_of(self).mailbox, launch.laws, first_laws_of(spec, launch)},
+        bytes);
   } else if (is_lanes(self)) {
     os::pack(lanes_args(spec, launch, resources_of), bytes);
   } else if (self.node.is_gateway()) {

@@ -29,7 +29,8 @@ ProofServer::ProofServer(std::filesystem::path data_folder,
 
 void ProofServer::remove(TurbineId id) {
   std::erase_if(tests_, [&](const SupervisedTest& test) {
-    if (test.turbine == id) send_line(test.socket, "Failed: the turbine has been given another type");
+    if (test.turbine == id)
+      send_line(test.socket, "Failed: the turbine has been given another type");
     return test.turbine == id;
   });
   turbines_.erase(id);

@@ -21,7 +21,8 @@ struct TestedTurbine {
 
 class ProofServer {
  public:
-  explicit ProofServer(std::filesystem::path data_folder, std::map<TurbineId, TestedTurbine> turbines = {});
+  explicit ProofServer(std::filesystem::path data_folder,
+                       std::map<TurbineId, TestedTurbine> turbines = {});
 
   void add(TurbineId id, const TestedTurbine& turbine) { turbines_.emplace(id, turbine); }
   void remove(TurbineId id);  // which fails any test of it

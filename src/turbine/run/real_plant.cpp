@@ -170,7 +170,7 @@ class Devices {
   }
 
   TurbineTypes first_types_;  // a reload may come even before the turbines have been made
-  std::mutex mutex_;  // guards the next two
+  std::mutex mutex_;          // guards the next two
   std::map<TurbineId, LoggedDevice> devices_;
   ProofServer tests_;
   std::jthread logger_;

@@ -1,4 +1,4 @@
-"""A change of the ratings, which takes a stop of the whole site."""
+"""A change of the ratings, made while the whole site is switched off."""
 
 import asyncio
 import re
