@@ -346,8 +346,7 @@ void add_law_rollout(CLI::App& command) {
                     : try_for_array(flags->law, array, *type).refusal;
         if (!refusal) continue;
         const std::string which = array.types.all.size() > 1 ? " for " + type->name : "";
-        fmt::print(stderr, "{} is refused{}: {}
-", flags->law, which, *refusal);
+        fmt::print(stderr, "{} is refused{}: {}\n", flags->law, which, *refusal);
         fail_unless(false);
       }
     }
