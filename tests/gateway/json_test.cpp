@@ -12,7 +12,7 @@ using testing::ThrowsMessage;
 
 auto rated(auto parse) {
   return [=](std::string_view body, const TurbineNumbers& turbines) {
-    return parse(body, turbines, TurbineTypes{});
+    return parse(body, turbines, one_type(reference_model));
   };
 }
 

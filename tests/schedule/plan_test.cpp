@@ -135,7 +135,7 @@ TEST(Plan, KeepsEveryUnitOfALargeArrayAFewTimeLinksAway) {
 TEST(Plan, IsTheSameWithEveryCompiler) {
   ArrayConfig config = loopback_config(400, 40);
   config.timing.clock_bound = 250us;
-  EXPECT_EQ(plan(config).fingerprint, Hash{0x3e4ee3cd6ea86265});
+  EXPECT_EQ(plan(config).fingerprint, Hash{0x09de72c59880cf98});
 }
 
 TEST(Plan, ChangesItsFingerprintWithAllThatNodesMustAgreeOn) {

@@ -331,7 +331,8 @@ def a_leak_shows_though_a_sensor_had_stopped_the_turbine(site: RealSite) -> None
 
 def one_turbine_gains_a_signal_while_the_other_of_its_station_runs(site: RealSite) -> None:
     signal_keys = 'name = "bearing"\nunit = "degC"\nmin = -5\nmax = 120\n'
-    register = 'table = "input"\naddress = 20\ntype = "int16"\nscale = 0.1\n'
+    register = 'address = 12\ntype = "int16"\n'
+    site.devices[1].ask("set holding 12 40")
     new_map = site.devices[1].map(stale_after_ms=1000) + "[[input]]\n" + signal_keys + register
     (site.site / "maps/1.toml").write_text(new_map + PATIENT.format(60_000))
     with (site.site / "array.toml").open("a") as config:
@@ -345,8 +346,10 @@ def one_turbine_gains_a_signal_while_the_other_of_its_station_runs(site: RealSit
         site.deploy(machine)
         site.services[machine].send_signal(signal.SIGHUP)
     site.wait_for("its signal", lambda: "bearing" in str(site.status(1).get("inputs")))
-    site.wait_for("its stop", lambda: site.stop_of(1))
-    site.wait_for_service(1, restarting=site.stop_of(1)["cause"])
+    site.wait_for("its replicas", lambda: site.status(1).get("whole_replicas") == 3)
+    site.wait_for_stop(1, "untested", *STALLS)
+    pass_proof_test(site, 1, site.devices[1].do_for_proof_test)
+    site.wait_for_service(1, restarting="untested")
     site.wait_for_service(0)
     stalled_s = sum(end - begin for begin, end in detector.long_stalls())
     assert all(turbine == 1 for turbine, _ in site.stall_stops) or stalled_s >= CYCLE_US / 1e6

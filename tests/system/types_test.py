@@ -51,7 +51,7 @@ class Farm(LocalArray):
         assert seen, f"Not seen: {what}.\n{self.status()}\n{self.log()}"
 
     def edit(self, change, answer="The new types are in force."):
-        config, answers = self.run / "array.toml", self.log().count(answer)
+        config, answers = self.run / "up.toml", self.log().count(answer)
         draft = config.with_suffix(".new")
         draft.write_text(change(config.read_text()))
         draft.rename(config)
@@ -71,10 +71,10 @@ def example(name):
 
 
 def a_bad_type_is_refused_with_its_line_and_changes_nothing(farm):
-    good = (farm.run / "array.toml").read_text()
+    good = (farm.run / "up.toml").read_text()
     bad = good + example("tidal-1500.toml").replace("cut_out_m_s", "cutout_m_s")
     line = bad[: bad.index("cutout_m_s")].count("\n") + 1
-    farm.edit(lambda _: bad, answer=f"array.toml:{line}:")
+    farm.edit(lambda _: bad, answer=f"up.toml:{line}:")
     assert [one["name"] for one in farm.status()["summary"]["types"]] == ["default"]
     farm.edit(lambda _: good + example("tidal-1500.toml"))
 
@@ -126,6 +126,7 @@ def one_gains_a_signal_and_no_other_misses_a_cycle(farm, stalls):
     assert all(0 <= new - old <= stalled_cycles for old, new in zip(before, after))
     assert "gear_oil" not in str(farm.turbine(4))
     assert farm.turbine(5)["power_limit_w"] == 1_350_000
+    assert abs(farm.turbine(5)["cycle"] - farm.turbine(4)["cycle"]) < 6_000
     farm.ask("restart", "--turbine", 5)
     farm.wait_for("turbine 5 at work again", lambda: farm.generates(5, 100_000))
 

@@ -1,9 +1,10 @@
 #include "apps/cli/libraries.hpp"
 
 #include <fmt/format.h>
-
 #include <fmt/ranges.h>
+
 #include <nlohmann/json.hpp>
+#include <numeric>
 #include <thread>
 
 #include "apps/cli/gateway_flags.hpp"
@@ -61,7 +62,10 @@ law::HostOptions host_options_at(const std::filesystem::path& site, const std::s
   for (const char* name : {up_config_name, site_config_name}) {
     if (exists(site / name)) array = read_config(site / name).array;
   }
-  return host_options(array.timing, chosen_type(array.types, type, {}));
+  // It may be meant for turbines that are about to be added.
+  std::vector<TurbineId> named(std::max<std::size_t>(array.turbines, array.types.indexes.size()));
+  std::iota(named.begin(), named.end(), TurbineId{0});
+  return host_options(array.timing, chosen_type(array.types, type, named));
 }
 
 void report(const GatewayFlags& flags, std::string_view done,

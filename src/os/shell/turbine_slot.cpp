@@ -52,8 +52,8 @@ void TurbineSlot::replace(const NodeConfig& config, const PlantArgs& plant, Loca
     if (last.proof) last.proof->latch.reason = {};
   }
   retained_.write(last.proof);
-  last.proof.reset();
   between_ = last;
+  between_.proof.reset();
   energy_between_j_ = turbine_->energy_j();
   is_saving_it_ = false;
   std::unique_ptr<HostedTurbine> next = std::move(turbine_);
