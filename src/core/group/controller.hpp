@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "core/group/lead_proof.hpp"
+#include "core/group/memory_checksum.hpp"
 #include "core/group/seat_clocks.hpp"
 #include "core/group/unit_watch.hpp"
 #include "core/link/node_links.hpp"
@@ -88,7 +89,7 @@ class Controller {
   // What the node remembers between wakes, apart from its replicas. If it has changed while the
   // node slept, memory is corrupt, and the shell must start a new controller from the disk.
   [[nodiscard]] Regions regions();
-  [[nodiscard]] Hash checksum() { return checksum_of(regions()); }
+  [[nodiscard]] Hash checksum() { return memory_checksum(regions()); }
   // For fault injection between wakes. The bit is in the unit's law's memory, as if it had flipped
   // during a wake. With `anywhere`, it is in anything that the replica's checksum covers or the
   // node's does.
@@ -106,7 +107,7 @@ class Controller {
       if (member.replica) visit(member.id.unit, std::as_const(*member.replica));
     }
   }
-  [[nodiscard]] bool is_catching_up() const;  // every replica that is assigned here
+  [[nodiscard]] bool is_catching_up() const;  // most of the replicas that are assigned here
   [[nodiscard]] bool is_assigned() const;     // any replica
   [[nodiscard]] BranchCounts branches() const;
 
