@@ -183,8 +183,9 @@ class HostedController {
     controller_.set_lane_load(call.load);
     if (shell_.prepare(controller_)) {
       for (const NodeConfig& unit : shell_.node_configs()) {
-        const auto keeper = libraries_.find(unit.self.unit);
-        if (keeper != libraries_.end()) keeper->second.follow(unit);
+        for (const auto& [id, keeper] : keepers_) {
+          if (id == unit.self.unit) keeper->follow(unit);
+        }
       }
     }
     while (const auto each = mailbox_.next_frame())
