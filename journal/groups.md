@@ -48,8 +48,12 @@ save may still be sent, so the next replica must begin with it. The copy has its
 | Each unit has a lead over the clock | The lead must survive restarts |
 
 The turbine sets the lead, and raises it only while its run has no base. Replicas take it from samples. While no sample comes, the greatest lead that
-anyone tells counts, so a station that has lost its disk learns it again. The station also saves it. It uses the saved lead only if its clock is behind the
-cycles that it has used. After a restart of every node, the clocks begin beyond those cycles anyway, and the unit is back in step with the array.
+anyone tells counts, so a station that has lost its disk learns it again. The station and each replica also save it, and use the saved lead only if
+their clock is behind the cycles on their disks. After a restart of every node, the clocks begin beyond those cycles anyway, and the unit is back in step with the array.
+
+The lead was the riskiest part, and our first version was wrong twice. A replica that had missed a leap counted as synchronized, because its node's clock was, although it was an hour
+behind its unit. So rows must now confirm the lead too (`LeadProof`). And only the station saved the lead. When it lost its disk while all three controllers restarted, and another group's
+clock ran on, the turbine sampled cycles that were an hour old ([SHOAL-1](bugs/shoal-1.md)).
 
 **Lanes, mailboxes and envelopes stay for now.** They carry a node's frames as they carried a replica's, which kept two networks, the defence against floods and
 shedding working throughout. In a group of 50 they cost one more wake and one more tag for each datagram.

@@ -308,6 +308,23 @@ TEST_F(AGroupAfterALeap, GoesByTheTurbinesDiskIfEveryReplicaHasLostTheLead) {
   }
 }
 
+TEST_F(AGroupAfterALeap, GoesByTheReplicasDisksIfTheTurbineHasLostTheLead) {
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    rig.restart(index, true);
+    run(1s, loses_the_victim);
+  }
+  const Cycle last = cycle(victim);
+  rig.restart(turbine_node_index, false);
+  Cycle earliest{UINT64_MAX};
+  run(4s, [&](const Rig::Frame& frame) {
+    const auto sampled = frame.as<SampleFrame>();
+    if (sampled && frame.is_of(victim)) earliest = std::min(earliest, sampled->sample.cycle);
+    return true;
+  });
+  EXPECT_GT(earliest, last);
+  expect_three_votes(victim);
+}
+
 TEST_F(AGroupAfterALeap, TellsARestartedReplicaOfTheLead) {
   const std::uint32_t missed = samples[victim].sample.feedback.missed_cycles;
   rig.restart(0, false);

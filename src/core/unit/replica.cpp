@@ -27,7 +27,12 @@ void Replica::advance(const Moment& moment) {
 }
 
 void Replica::keep_time(const Moment& moment) {
-  const Cycle cycle = topology_.timetable.cycle_at(moment.time + lead());
+  const Timetable& timetable = topology_.timetable;
+  // If all clocks have restarted, they have gone on from the resumption, and need no lead.
+  const bool is_behind = timetable.cycle_at(moment.time + lead()) < persister_.found_resumption();
+  if (is_turbine_waiting_ && moment.state != ClockState::cold && is_behind)
+    links_.set_lead(std::max(lead(), persister_.lead()));
+  const Cycle cycle = timetable.cycle_at(moment.time + lead());
   if (std::exchange(cycle_, cycle) != cycle) {
     has_served_ = false;
     requests_.discard_stale(cycle_);
@@ -88,6 +93,7 @@ void Replica::serve(const Moment& moment) {
 // if the turbine cannot start without it.
 void Replica::reserve_cycles() {
   if (persister_.state().version == Version{}) return;
+  persister_.persist_lead(is_turbine_waiting_ ? std::max(lead(), persister_.lead()) : lead());
   if (is_synchronized() || (is_turbine_waiting_ && clock_state_ != ClockState::cold))
     persister_.reserve_cycles(cycle_, topology_.timetable.timing.cycle);
 }

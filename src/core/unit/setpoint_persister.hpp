@@ -48,6 +48,7 @@ class SetpointPersister {
   void recall(const DiskState& disk) {
     raise_ceiling(disk.ceiling);
     resumption_ = found_resumption_ = disk.resumption;
+    if (disk.lead > 0ns && is_within_max_duration(disk.lead)) lead_ = disk.lead;
     for (const GenerationId each : disk.earlier_generations) remember(each);
     if (disk.was_assignment_synced.value) saved_.assignment = disk.assignment.since;
   }
@@ -68,6 +69,8 @@ class SetpointPersister {
     const std::int64_t span = reserved_span / cycle_length;
     if (resumption_ < from + span / 2) resumption_ = from + span;
   }
+  // A reservation holds only along with the lead, or a restart would take time back by that much.
+  void persist_lead(Duration lead) { lead_ = lead; }
 
   // `now` lets a replica retry a failed write even while it decides nothing.
   const DiskState* next_save(Cycle now = {}) {
@@ -77,6 +80,7 @@ class SetpointPersister {
         failed_ == disk_state_.version() && std::abs(now_ - failed_in_) < retry_cycles;
     const bool is_wanted = saved_ != disk_state_.version() || test_ == Test::wanted || failed_ ||
                            has_unwritten_use() || disk_state_.resumption != resumption_ ||
+                           disk_state_.lead != lead_ ||
                            disk_state_.was_assignment_synced.value != may_vouch_for_assignment();
     if (saving_ || !is_wanted || just_failed) return nullptr;
     if (test_ == Test::wanted) test_ = Test::running;
@@ -86,6 +90,7 @@ class SetpointPersister {
         cycle_ != Cycle{} && !has_saved_seal() ? std::optional{state().sealed()} : std::nullopt;
     disk_state_.used_keys = log_.keys();
     disk_state_.resumption = resumption_;
+    disk_state_.lead = lead_;
     disk_state_.was_assignment_synced = {may_vouch_for_assignment()};
     return &disk_state_;
   }
@@ -95,6 +100,7 @@ class SetpointPersister {
       saved_ = *saving_;
       if (saving_seal_) unannounced_seal_ = saving_seal_;
       saved_resumption_ = disk_state_.resumption;
+      saved_lead_ = disk_state_.lead;
       saved_use_ = disk_state_.used_keys.last_use;
       if (saved_stop_.stop != saving_stop_) saved_stop_ = {saving_stop_};
     }
@@ -125,8 +131,9 @@ class SetpointPersister {
   [[nodiscard]] Cycle found_resumption() const { return found_resumption_; }
   // Whether a turbine that is told of this cycle can open none that the disk would resume before.
   [[nodiscard]] bool has_reserved(Cycle from, Duration cycle_length) const {
-    return saved_resumption_ > from + 2 * longest_alone / cycle_length;
+    return saved_resumption_ > from + 2 * longest_alone / cycle_length && saved_lead_ >= lead_;
   }
+  [[nodiscard]] Duration lead() const { return lead_; }
   [[nodiscard]] const EarlierGenerations& earlier_generations() const {
     return disk_state_.earlier_generations;
   }
@@ -216,6 +223,8 @@ class SetpointPersister {
   Cycle resumption_;  // for the next write
   Cycle saved_resumption_;
   Cycle found_resumption_;
+  Duration lead_{};  // for the next write
+  Duration saved_lead_{};
   DiskVersion saved_;
   std::optional<DiskVersion> saving_;
   std::optional<DiskVersion> failed_;

@@ -471,6 +471,7 @@ struct DiskState {
   Cycle resumption;
   // An earlier write with this assignment was synced, whether or not this one has been.
   Since<13, bool> was_assignment_synced{};
+  Duration lead{};  // of the unit's cycles over its group's clock
 
   [[nodiscard]] DiskVersion version() const {
     return {setpoint_state.version,
