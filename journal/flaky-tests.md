@@ -42,7 +42,7 @@ We then paused some of its processes, froze its disk and took its cores, and it 
 |---|---|---|---|
 | The alarm blamed a few machines for a whole network | **The product.** A link counts as silent half a second after its first missed frame, and the alarm waited just as long before it fixed its note. After a stall, busy links show the loss at once. A gateway's links, which had yet to miss a report, need 0.6 s more | A pause of 0.4 to 1.2 s within 0.1 s of the loss gave the wrong note 10 times in 25, and later pauses never in 17 | The alarm waits a second. The same pauses gave the right note 21 times in 21. It comes after 1.1 to 1.6 s, and two are promised |
 | `frequent_stops` sounded | The test allowed that alarm only after 0.1 s of steal on one core. But three stalls of 40 ms on different cores rightly raise it, and not every stall counts as steal | Pausing a third of the processes for 10 to 100 ms every 3 s failed 3 runs of 3 | It also asks sleepers above every node's priority. Pauses of the hosts alone, which the sleepers do not share, still fail it |
-| Turbines latched their stops | P6 demands that once a unit has had no majority for half a second | Stalls of up to 0.39 s, longer than any that we had injected, failed all six runs that were under way, two of them of the last release | It is an expected failure of [NOISE-3](bugs/noise-3.md), as in the drills, but only if the sleepers saw stalls in half of each latched stop's ride-through. A pause of two hosts alone still fails it |
+| Turbines latched their stops | P6 demands that once a unit has had no majority for half a second | Stalls of up to 0.39 s, longer than any that we had injected, failed all six runs that were under way, two of them of the last release | It is an expected failure of [NOISE-3](bugs/noise-3.md), as in the drills, but only if the sleepers saw stalls in all but 50 ms of each latched stop's ride-through. We first asked for half, which a second reader found looser than P4's rule. A pause of two hosts alone still fails it |
 | An order expired | Every write to the disk was blocked for 1.5 s at a time | Blocking it for 0.4 or 0.7 s did no harm | None |
 
 Such stalls also come unasked. In one later run, with nothing injected, the sleepers saw 23 of up to 0.23 s, and `low_headroom` sounded.

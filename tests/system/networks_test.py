@@ -30,6 +30,7 @@ TURBINES = 4
 ALARMS_OF_SPEED = "low_headroom", "frequent_stops"
 FEW_STOPS, FEW_STOPS_S, CYCLE_S = 3, 0.1, 0.01
 RIDE_THROUGH_S, DATING_ERROR_S = 0.5, 0.1
+RECOVERY_S = 0.05  # from the end of a stall until a stop can be released
 
 
 def unless_stalls_latch_stops(test: Callable[[Any], None]) -> Callable[[Any], None]:
@@ -53,6 +54,7 @@ def unless_stalls_latch_stops(test: Callable[[Any], None]) -> Callable[[Any], No
 
 class OnBridges(unittest.TestCase):
     networks = 1
+    unplugged_s = 0.0  # for which the test itself keeps commands from the turbines
 
     def setUp(self) -> None:
         self.stolen_s, self.witness = stolen_s_by_core(), StallWitness(CYCLE_S)
@@ -74,7 +76,7 @@ class OnBridges(unittest.TestCase):
             print(notice)
 
     def have_stalls_latched_every_stop(self) -> bool:
-        """Whether there is a latched stop, and stalls took half of each one's ride-through."""
+        """Whether there is a latched stop, and stalls took all of each one's ride-through."""
         url, token = self.site.access["gateways"][0], self.site.access["token"]
         status, text = call(url, token, "/api/v1/status")
         now_s, rows = time.monotonic(), json.loads(text)["turbines"] if status == 200 else []
@@ -85,7 +87,8 @@ class OnBridges(unittest.TestCase):
                 began_s - DATING_ERROR_S, began_s + RIDE_THROUGH_S + DATING_ERROR_S
             )
             lacked_commands = row["stop"]["cause"] in ("watchdog", "no_majority")
-            return lacked_commands and sum(stalls_s) >= RIDE_THROUGH_S / 2
+            down_s = sum(stalls_s) + self.unplugged_s + RECOVERY_S
+            return lacked_commands and down_s >= RIDE_THROUGH_S
 
         latched = [row for row in rows if row["state"] == "safe_stop"]
         return bool(latched) and all(map(is_explained, latched))
@@ -118,10 +121,11 @@ class OnBridges(unittest.TestCase):
 class OneNetwork(OnBridges):
     @unless_stalls_latch_stops
     def test_a_short_loss_of_carrier_is_ridden_through(self) -> None:
+        self.unplugged_s = 0.1
         for machines in [PLANT], self.site.hosts[:2]:
             before = self.summary()["released_stops"]
             with self.site.unplugged(0, *machines):
-                time.sleep(0.1)
+                time.sleep(self.unplugged_s)
             wait_until(lambda: self.summary()["released_stops"] >= before + TURBINES, LONG_WAIT_S)
             self.assertGreaterEqual(self.summary()["released_stops"], before + TURBINES)
             self.await_service(replicas=3)
