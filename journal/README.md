@@ -14,6 +14,7 @@ injected fault, usually of `scenarios/calm.toml`.
 
 **The protocol**
 - [groups](groups.md): one clock, one set of links and one process for up to 50 units
+- [groups-on-servers](groups-on-servers.md): a thousand turbines in groups on three rented servers, beside a probe
 - [prior-art](prior-art.md): what we took from TTP/C, FlexRay and TTEthernet, and what we left
 - [agreement](agreement.md): consensus without a log or elections, among replicas that forget
 - [deputies](deputies.md): one replica commanding alone, within what the majority has already agreed
