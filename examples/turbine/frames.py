@@ -27,6 +27,8 @@ MOST_LOCKS = 6
 NONE_SUSPECT = 0
 NO_MEASUREMENTS = b"\0\0"
 NO_TEST = b"\0"  # its rotor is a model, which needs no proof test
+NO_HARMLESS_STOP = b"\0"  # so each of its latched stops waits for a person
+NO_ALARM = bytes(3)  # nor any warning
 LOCKS_HEAD = struct.Struct("<?QB")
 Locks = namedtuple("Locks", "changed holders")
 NEVER_LOCKED = Locks(0, ())
@@ -146,6 +148,8 @@ class Reader:
         [law_may_hold_stop] = self.take("?")
         if self.is_present():
             self.take("Q")  # the last proof test
+        if self.is_present():
+            self.take("Q?")  # the verdict on a harmless stop
         return Ballot(*command, seated, learner, law_may_hold_stop, *self.take("QQ"))
 
     def locks(self):
@@ -184,7 +188,7 @@ def pack_entry_start(cycle, measurements, fence):
 def pack_sample_start(cycle, measurements, fence, hears, disk_failing):
     """A sample, up to what it says of the log."""
     start = struct.pack(
-        "<Q5iBQQBBQB?2xQQ3??IIIQ",
+        "<Q5iBQQBBQB?3xQQ3??IIIQ",
         cycle,
         *measurements,
         NONE_SUSPECT,
@@ -212,4 +216,4 @@ def pack_sample_start(cycle, measurements, fence, hears, disk_failing):
         False,  # retained proof
         fence.run.law_may_hold_stop,
     )
-    return start + pack_locks(fence.locks) + end + NO_TEST
+    return start + pack_locks(fence.locks) + end + NO_TEST + NO_ALARM

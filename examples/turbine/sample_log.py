@@ -71,7 +71,7 @@ class SampleLog:
         self.packed_poll = frames.pack_poll(self.poll, following)
         if self.base is not None:
             self.place += 1
-            entry_end = frames.NO_MEASUREMENTS + frames.NO_TEST
+            entry_end = frames.NO_MEASUREMENTS + frames.NO_TEST + frames.NO_HARMLESS_STOP
             self.entries[self.place] = entry_start + self.packed_poll + entry_end
             self.entries.pop(self.place - self.kept_entries, None)
         self.lossy_cycles = max(self.lossy_cycles - 1, 0)

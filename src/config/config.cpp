@@ -51,6 +51,20 @@ Timing read_timing(TomlTable table) {
   return timing;
 }
 
+RestartRules read_restart(TomlTable table) {
+  const auto wait = [&](std::string_view key, Duration least, Duration fallback) {
+    const double most_s = in_s(RestartRules::longest_wait);
+    return 1ms * std::llround(1'000 * table.number(key, in_s(least), most_s, in_s(fallback)));
+  };
+  RestartRules policy;
+  policy.after = wait("after_s", RestartRules::shortest_wait, policy.after);
+  policy.stagger = wait("stagger_s", 0s, policy.after);
+  policy.per_day =
+      static_cast<int>(table.integer("per_day", 1, RestartRules::most_per_day, policy.per_day));
+  table.refuse_other_keys();
+  return policy;
+}
+
 Ratings read_ratings(TomlTable table) {
   Ratings ratings;
   for_each_rating(ratings, [&]<typename T>(std::string_view key, T& value, T least, T most) {
@@ -232,6 +246,12 @@ toml::table as_table(const Timing& timing) {
   return table;
 }
 
+toml::table as_table(const RestartRules& policy) {
+  toml::table table{{"after_s", in_s(policy.after)}, {"per_day", policy.per_day}};
+  if (policy.stagger != policy.after) table.insert("stagger_s", in_s(policy.stagger));
+  return table;
+}
+
 toml::table as_table(const Ratings& ratings) {
   toml::table table;
   for_each_rating(ratings,
@@ -332,6 +352,7 @@ SiteConfig parse_config(std::string_view text, const std::filesystem::path& file
   array.turbines_per_station =
       static_cast<TurbineId>(root.integer("turbines_per_station", 1, limits::turbines, 1));
   array.timing = read_timing(root.table("timing"));
+  if (root.has("restart")) array.timing.restart = read_restart(root.table("restart"));
   array.ratings = read_ratings(root.table("ratings"));
   array.signals = read_catalog(root);
   array.hosts = read_machines(root, "host", replicas_per_unit, limits::hosts, read_host);
@@ -359,6 +380,7 @@ std::string to_toml(const SiteConfig& config) {
   if (config.array.turbines_per_station > 1) {
     root.insert("turbines_per_station", config.array.turbines_per_station);
   }
+  if (const auto& policy = config.array.timing.restart) root.insert("restart", as_table(*policy));
   if (config.names != SiteNames{}) root.insert("names", as_table(config.names));
   insert_machines(root, "host", config.array.hosts);
   insert_machines(root, "plant", config.array.plants);

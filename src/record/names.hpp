@@ -35,7 +35,8 @@ constexpr std::string_view name_of(StopCause cause) {
 
 constexpr std::string_view name_of(SensorRule rule) {
   return name_among(rule, "none", "stale", "invalid", "out_of_range", "jumping", "stuck",
-                    "reported", "unwritable", "disagrees", "slow", "untested");
+                    "reported", "unwritable", "disagrees", "slow", "untested", "too_high",
+                    "too_low");
 }
 
 constexpr std::string_view name_of(MeasurementQuality quality) {

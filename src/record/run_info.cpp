@@ -47,8 +47,10 @@ NLOHMANN_JSON_SERIALIZE_ENUM(RunKind, {{RunKind::simulation, "simulation"},
                                        {RunKind::drill, "drill"},
                                        {RunKind::service, "service"},
                                        {RunKind::site, "site"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timing, cycle, slot, clock_bound, network_delay, turbine_delay,
-                                   drift_ppm, horizon_cycles, ride_through)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestartRules, after, stagger, per_day)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Timing, cycle, slot, clock_bound, network_delay,
+                                                turbine_delay, drift_ppm, horizon_cycles,
+                                                ride_through, restart)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Ratings, power_w, speed_urad_s, lowest_speed_urad_s,
                                                 torque_nm, pitch_rate_deg_s, gear_ratio, radius_m,
                                                 inertia_kg_m2, pitch_bandwidth_hz, efficiency)

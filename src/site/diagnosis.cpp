@@ -236,6 +236,22 @@ Finding judge_horizon(const Measurements& measured, const Timing& timing, const 
               limits::longest_horizon_cycles)};
 }
 
+Finding judge_restarts(const ArrayCounters& array, const Timing& timing) {
+  if (const std::optional<RestartRules>& policy = timing.restart) {
+    return {"restart",
+            fmt::format("a harmless stop ends by itself after {:g} s, {} times a day at most",
+                        in_s(policy->after), policy->per_day)};
+  }
+  if (array.stopped_for_control == 0)
+    return {"restart", "every latched stop needs a person; nothing seen calls for [restart]"};
+  return {.subject = "restart",
+          .seen = fmt::format("{} turbines wait for a person only because they lost their replicas",
+                              array.stopped_for_control),
+          .advice =
+              "give `tidal restart`. If nobody is there at night, add [restart] to the config, "
+              "and such stops end by themselves. The price: a rotor may start unwatched"};
+}
+
 bool is_valid(const Timing& timing) {
   try {
     verify(timing);
@@ -291,6 +307,7 @@ Diagnosis diagnose(const Measurements& measured, const Schedule& schedule, const
   add(judge_kernel(measured.unfit_settings));
   if (share.needs_real_time()) judge_timekeeping(measured, timing, share, diagnosis);
   if (share.needs_real_time() || measured.array_after) add(judge_horizon(measured, timing, share));
+  if (measured.array_after) add(judge_restarts(*measured.array_after, timing));
   if (const auto left = measured.certificate_left) {
     add(finding("tls", fmt::format("the certificate lasts {} more days", left->count()),
                 *left >= time_to_renew,

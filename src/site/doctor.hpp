@@ -30,6 +30,7 @@ struct ArrayCounters {
   std::uint64_t missed_cycles = 0;
   std::uint64_t released_stops = 0;
   std::size_t stops_often = 0;
+  std::size_t stopped_for_control = 0;
 };
 
 struct Measurements {

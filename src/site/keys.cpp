@@ -263,7 +263,8 @@ std::string turbine_config_json(TurbineId turbine, const Schedule& schedule, con
       {"clock_bound_ns", timing.clock_bound.count()},
       {"drift_ppm", timing.drift_ppm},
       {"horizon_cycles", timing.horizon_cycles},
-      {"ride_through_ns", timing.ride_through.count()}};
+      {"ride_through_ns", timing.ride_through.count()},
+      {"restarts", timing.restart.has_value()}};
   const auto add_second_address = [&](nlohmann::ordered_json& node, Address first) {
     if (const auto second = schedule.on_network(first, 1)) {
       node["second_address"] = to_string(*second);

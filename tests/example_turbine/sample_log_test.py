@@ -94,6 +94,7 @@ class EntryTest(LogCase):
                 self.hear(seat, ballot=ballot(0, 30), note=str(seat).encode())
             self.pass_cycles(pair=pair, conduct=ALL)
             end = frames.pack_bytes(note) + frames.NO_MEASUREMENTS + frames.NO_TEST
+            end += frames.NO_HARMLESS_STOP
             self.assertTrue(self.log.entries[self.log.place].endswith(end))
 
     def test_an_entry_names_the_replicas_that_were_heard_and_follow_the_log(self):

@@ -193,6 +193,20 @@ TEST_P(ALibrary, ThatIsSoundNeedsAPersonAfterANewRunOnlyIfItsStateIsLost) {
   }
 }
 
+TEST_F(Libraries, AreRestartedByTheirUnitsOnlyIfTheyWereNotShuttingDown) {
+  for (const bool shuts_down : {false, true}) {
+    Scenario scenario =
+        under(quirky(shuts_down ? "shuts_down_slowly 1400" : "none"),
+              R"({ at_s = 20, do = "pause", target = ["host:0", "host:1"], for_ms = 2000 })",
+              {.duration_s = 90, .setpoints_per_s = 0});
+    scenario.timing.restart = {1s, 0s};
+    const sim::Run run = play(scenario);
+    EXPECT_EQ(run.report.figures.automatic_restarts, shuts_down ? 0U : 1U);
+    EXPECT_EQ(last_fault_of(run), shuts_down ? LawFault::shut_down : LawFault::none);
+    EXPECT_EQ(range_of(run, &Sensors::power_w, 35s, 90s).second > 0, !shuts_down);
+  }
+}
+
 TEST_P(ALibrary, OfAParkedTurbineLosesNothingInAPowerCut) {
   Scenario scenario = under(library(), new_runs.back().events, {.duration_s = 25});
   scenario.sea.profile = SeaProfile::slack;

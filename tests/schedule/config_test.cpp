@@ -183,5 +183,22 @@ TEST(Description, SaysWhatTheLossOfHostsWouldCost) {
   EXPECT_THAT(text, HasSubstr("losing two hosts stops at most 5; 3 of the 3 pairs stop any"));
 }
 
+TEST(TheRestartRules, IsReadWrittenAndPartOfTheFingerprintOnlyIfItIsGiven) {
+  const SiteConfig without{loopback_config(3, 3)};
+  const auto with = [&](const std::string& keys) {
+    return parse_config(to_toml(without) + "[restart]\n" + keys, "array.toml");
+  };
+  EXPECT_EQ(parse_config(to_toml(without), "array.toml").array.timing.restart, std::nullopt);
+  EXPECT_EQ(with("after_s = 5").array.timing.restart, (RestartRules{5s, 5s, 3}));
+  const SiteConfig whole = with("after_s = 1.5\nstagger_s = 0\nper_day = 10");
+  EXPECT_EQ(parse_config(to_toml(whole), "array.toml").array.timing.restart,
+            (RestartRules{1'500ms, 0s, 10}));
+  EXPECT_NE(plan(whole.array).fingerprint, plan(with("").array).fingerprint);
+  for (const std::string bad :
+       {"after_s = 0", "per_day = 0", "per_day = 11", "stagger_s = -1", "daily = 1"}) {
+    EXPECT_THAT(refusal_of([&] { with(bad); }), HasSubstr(bad.substr(0, bad.find(' '))));
+  }
+}
+
 }  // namespace
 }  // namespace tidal

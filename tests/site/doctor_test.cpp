@@ -76,6 +76,20 @@ TEST_F(Doctor, AStallLossOrASlowRoundTripCallsForDeputiesUnlessTheSiteHasThem) {
   EXPECT_THAT(reason_for_deputies(), IsEmpty());
 }
 
+TEST_F(Doctor, TurbinesThatWaitOnlyForLostControlCallForRestartsUnlessTheSiteHasThem) {
+  const auto advises_restarts = [&] {
+    const auto findings = diagnosis().findings;
+    return !std::ranges::find(findings, "restart", &Finding::subject)->advice.empty();
+  };
+  measured_.array_after = ArrayCounters{};
+  EXPECT_FALSE(advises_restarts());
+  measured_.array_after = ArrayCounters{.stopped_for_control = 2};
+  EXPECT_TRUE(advises_restarts());
+  EXPECT_TRUE(diagnosis().is_healthy());
+  schedule_.config.timing.restart = RestartRules{};
+  EXPECT_FALSE(advises_restarts());
+}
+
 TEST_F(Doctor, OnlyWhatARunningArrayMissesMeanwhileCallsForDeputies) {
   ArrayCounters array{
       .cycle = {5000}, .turbines = 400, .missed_cycles = 9000, .released_stops = 400};

@@ -13,6 +13,16 @@ model_check(ARestartWithoutProofMustLatch breaks stop.pml HORIZON=3 WITHOUT_PROO
 model_check(ANewGenerationMustNotReleaseAStop breaks stop.pml HORIZON=3 WITHOUT_GENERATION)
 model_check(TheSearchReachesARelease breaks stop.pml HORIZON=3 NEVER_RELEASED)
 
+model_check(AutomaticRestartsAreSafe holds restart.pml ALL_RULES)
+model_check(AStopMustKeepItsStrictestClass breaks restart.pml WITHOUT_STRICTEST_CLASS)
+model_check(ATripMustOutlastAHarmlessStop breaks restart.pml WITHOUT_KEPT_TRIP)
+model_check(ARestartMustBeCountedOnDisk breaks restart.pml WITHOUT_SAVED_COUNT)
+model_check(ARestartMustYieldToOperators breaks restart.pml WITHOUT_ORDERS)
+model_check(TheTurbineMustCheckAGrant breaks restart.pml WITHOUT_OWN_CHECK)
+model_check(AColdStartMustMakeATrip breaks restart.pml WITHOUT_GENERATION)
+model_check(APlantsRestartMustMakeATrip breaks restart.pml WITHOUT_FORGETTING)
+model_check(TheSearchReachesAnAutomaticRestart breaks restart.pml NEVER_RESTARTED)
+
 set(log sample-log/log.pml)
 model_check(TheSampleLogIsSafe holds ${log} CYCLES=5)
 model_check(TheSampleLogIsSafeThroughAFlipAndAReplay holds ${log} CYCLES=4 FLIPS=1 REPLAYS=1)

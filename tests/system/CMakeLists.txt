@@ -132,6 +132,8 @@ script_test(system.ALoadedSiteOfTheLastReleaseIsStoppedMigratedAndRestarted SIDE
 
 script_test(system.RealTurbinesAreDrivenThroughTheirPlcs SIDE_BY_SIDE
             python3 real_turbine_test.py ${tidal})
+script_test(system.AFlappingSensorRestartsItsTurbineThreeTimes SIDE_BY_SIDE
+            python3 automatic_restart_test.py ${tidal})
 
 if(TARGET tidal-law-host)
   tidal_programs_with_law(signal_laws service/signal_laws/echo.cpp)

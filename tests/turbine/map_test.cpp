@@ -49,6 +49,45 @@ TEST(TurbineMap, GivesTheSameCountsInAnyUnit) {
   EXPECT_EQ(pitch.to_counts(*pitch.safe), 90'000);
 }
 
+TEST(TurbineMap, TakesClassesAndThresholdsInTheSignalsOwnUnits) {
+  const SignalSet signals = parsed(library + R"(
+    [[input]]
+    name = "power"
+    unit = "kW"
+    class = " Stop"
+    warn_above = 520
+    trip_below = -100
+    [[fault]]
+    name = "filter"
+    class = "warn")")
+                                .declared.signals;
+  const InputSignal& power = signals.inputs.at(standard_input::power);
+  EXPECT_EQ(power.stop_class, StopClass::stop);
+  EXPECT_THAT(std::vector(power.thresholds.begin(), power.thresholds.end()),
+              testing::ElementsAre(testing::FieldsAre(StopClass::warn, true, 520'000),
+                                   testing::FieldsAre(StopClass::trip, false, -100'000)));
+  EXPECT_EQ(signals.faults.at(0).stop_class, StopClass::warn);
+  EXPECT_EQ(signals.inputs.at(standard_input::pitch).stop_class, StopClass::trip);
+}
+
+TEST(TurbineMap, RefusesABadClassOrThresholdWithItsLine) {
+  const std::string oil = "\n[[input]]\nname = 'oil'\nunit = 'degC'\nmin = 0\nmax = 120\n";
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {oil + "class = 'halt'", "class`"},
+      {oil + "stop_above = 120", "must lie inside the range of oil"},
+      {oil + "stop_above = nan", "stop_above`"},
+      {oil + "warn_above = 90\nstop_above = 80", "must be above `warn_above`"},
+      {oil + "warn_above = 20\ntrip_below = 30", "must be below `warn_above`"},
+      {"\n[[input]]\nname = 'pitch'\nclass = 'warn'", "cannot run without pitch"},
+      {"\n[[input]]\nname = 'flow'\nstop_below = -1", "must lie inside the range of flow"},
+      {"\nstop_above = 1.3", "never restarts by itself"}};
+  for (const auto& [keys, complaint] : cases) {
+    const std::string text = library + keys;
+    const std::string line = fmt::format(":{}: ", std::ranges::count(text, '\n') + 1);
+    EXPECT_THAT(refusal_of(text), testing::AllOf(HasSubstr(line), HasSubstr(complaint)));
+  }
+}
+
 TEST(TurbineMap, TakesACrossCheckInTheOtherInputsUnit) {
   const SignalSet signals = parsed(library + R"(
     [[input]]

@@ -168,8 +168,13 @@ std::optional<ArrayCounters> read_counters(const std::vector<std::string>& urls,
                                            const std::filesystem::path& authority) {
   const auto seen = gateway::Client{{urls, token, authority}}.summary();
   if (!seen) return std::nullopt;
-  return ArrayCounters{seen->cycle,         seen->turbines,       seen->stale,
-                       seen->missed_cycles, seen->released_stops, seen->stops_often};
+  return ArrayCounters{seen->cycle,
+                       seen->turbines,
+                       seen->stale,
+                       seen->missed_cycles,
+                       seen->released_stops,
+                       seen->stops_often,
+                       seen->stopped_for_control};
 }
 
 void add_doctor_command(CLI::App& app) {

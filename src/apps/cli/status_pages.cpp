@@ -51,8 +51,9 @@ std::string state_remark(const Json& turbine) {
     const std::string earlier =
         turbine.contains("earlier_cause") ? ", after " + plain(turbine, "earlier_cause") : "";
     const std::string reason = stop.contains("reason") ? ": " + stop.value("reason", "") : "";
-    return fmt::format("stop of cycle {}: {}{}{}{}", plain(stop, "since"), plain(stop, "cause"),
-                       earlier, fault, reason);
+    return fmt::format("stop of cycle {}: {}{}{}{}{}", plain(stop, "since"), plain(stop, "cause"),
+                       earlier, fault, reason,
+                       stop.contains("harmless") ? "; may end by itself" : "");
   }
   if (turbine.at("condition") == "stale") {
     return turbine.contains("age_ms")
@@ -62,6 +63,7 @@ std::string state_remark(const Json& turbine) {
   if (is_behind(turbine)) return "kept stopped, as its disks have lost saved orders";
   if (turbine.contains("awaits_export_limit")) return "kept stopped for the export limit";
   if (turbine.contains("awaits_locks")) return "kept stopped until its locks are confirmed";
+  if (turbine.contains("warning")) return "warning: " + plain(turbine, "warning");
   if (!turbine.value("run", true)) return "ordered to stop";
   if (turbine.value("released_stops", 0U) == 0) return "";
   return plain(turbine, "released_stops") + " ridden through" +

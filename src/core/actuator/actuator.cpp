@@ -163,7 +163,7 @@ void Actuator::check_overspeed(double speed_rad_s, Cycle next, TurbineLogEntries
 
 void Actuator::check_sensors(const std::optional<SensorAlarm>& alarm, Cycle cycle,
                              TurbineLogEntries& log) {
-  alarm_ = alarm ? alarm->reason() : StopReason{};
+  alarm_ = alarm;
   stop_.trip(cycle, alarm_, log);
 }
 
@@ -202,6 +202,7 @@ ActuatorFeedback Actuator::feedback() const {
   ActuatorFeedback feedback = feedback_;
   feedback.latch = stop_.latch();
   feedback.released_stops = stop_.ride_throughs();
+  feedback.has_alarm = alarm_.has_value();
   feedback.run = run_.shown();
   feedback.has_retained_proof = run_.is_retained();
   feedback.law_may_hold_stop = run_.law_may_hold_stop();
@@ -232,7 +233,9 @@ Verdict Actuator::latch_verdict(const Command& command, TurbineLogEntries& log) 
   if (awaits_recording_ && latch.needs_restart() && latch.since == command.released_stop) {
     return Verdict::recording;
   }
-  return stop_.permits(command, log) ? Verdict::accepted : Verdict::latched;
+  const bool is_clear =
+      !alarm_ && !feedback_.locks.is_locked() && !command.stop && !awaits_recording_;
+  return stop_.permits(command, is_clear, log) ? Verdict::accepted : Verdict::latched;
 }
 
 Verdict Actuator::lone_verdict(const OpenCycle& cycle) const {

@@ -157,7 +157,7 @@ class Actuator {
   SafeStopLatch stop_;
   RunAdmission run_;
   bool awaits_recording_ = false;
-  StopReason alarm_;
+  std::optional<SensorAlarm> alarm_;
   MissCounter without_command_;
   MissCounter without_majority_;
   Cycle majority_cycle_;          // the last with a pair

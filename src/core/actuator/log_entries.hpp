@@ -20,6 +20,9 @@ struct SampleRecord {
   StopCause stop_cause = StopCause::none;
   LockSet locks;                                // that the actuator enforces
   std::array<bool, replicas_per_unit> voted{};  // in the cycle of the sample before
+  bool is_stop_harmless = false;
+
+  [[nodiscard]] bool has_tripped() const { return is_trip(stop_cause) && !is_stop_harmless; }
 };
 
 // A sample's measurements follow its record, in as many parts as it takes: a record must be short.

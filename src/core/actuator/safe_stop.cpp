@@ -9,6 +9,8 @@ namespace {
 StopCause cause_of(SensorRule rule) {
   switch (rule) {
     case SensorRule::reported:
+    case SensorRule::too_high:
+    case SensorRule::too_low:
     case SensorRule::unwritable:
     case SensorRule::slow: return StopCause::turbine_fault;
     case SensorRule::untested: return StopCause::untested;
@@ -38,49 +40,77 @@ void SafeStopLatch::grow_older(Cycle cycle, TurbineLogEntries& log) {
   if (!latch_.recoverable) return;
   const bool too_old =
       cycle - latch_.since > timing_.ride_through / timing_.cycle || lasted_ > timing_.ride_through;
-  if (too_old || cost_by(cycle) > budget_left_) set(cycle, {latch_.since, latch_.cause}, log);
+  if (too_old || cost_by(cycle) > budget_left_) end_ride_through(cycle, log);
+}
+
+void SafeStopLatch::end_ride_through(Cycle cycle, TurbineLogEntries& log) {
+  set(cycle, {.since = latch_.since, .cause = latch_.cause, .is_harmless = latch_.is_harmless},
+      log);
+}
+
+// A turbine that has obeyed nothing since it started knows too little of what came before.
+bool SafeStopLatch::would_be_harmless() const {
+  return timing_.restart && generation_ != Cycle{} && (!latch_.is_set() || latch_.is_harmless);
+}
+
+void SafeStopLatch::require_a_person(Cycle cycle, TurbineLogEntries& log) {
+  if (latch_.recoverable || latch_.is_harmless)
+    set(cycle, {latch_.since, latch_.cause, false, latch_.reason}, log);
 }
 
 void SafeStopLatch::begin(Cycle cycle, StopCause cause, TurbineLogEntries& log) {
   if (latch_.is_set()) return;
   lasted_ = 0ns;
-  set(cycle, {cycle, cause, timing_.ride_through > 0ns && generation_ != Cycle{}}, log);
+  const bool is_recoverable = timing_.ride_through > 0ns && generation_ != Cycle{};
+  set(cycle, {cycle, cause, is_recoverable, {}, would_be_harmless()}, log);
 }
 
 void SafeStopLatch::trip(Cycle cycle, Trip trip, TurbineLogEntries& log) {
-  if (trip == Trip::none || is_trip(latch_.cause)) return;
+  if (trip == Trip::none || (is_trip(latch_.cause) && !latch_.is_harmless)) return;
   const StopCause cause = trip == Trip::overspeed    ? StopCause::overspeed
                           : trip == Trip::bad_sensor ? StopCause::bad_sensor
                                                      : StopCause::faulty_law;
   set(cycle, {cycle, cause}, log);
 }
 
-void SafeStopLatch::trip(Cycle cycle, StopReason reason, TurbineLogEntries& log) {
-  if (reason.rule == SensorRule::none || is_trip(latch_.cause)) return;
-  set(cycle, {cycle, cause_of(reason.rule), false, reason}, log);
+void SafeStopLatch::trip(Cycle cycle, const std::optional<SensorAlarm>& alarm,
+                         TurbineLogEntries& log) {
+  if (!alarm) return;
+  const bool is_harmless = alarm->stop_class == StopClass::stop && would_be_harmless();
+  if (is_trip(latch_.cause) && is_harmless == latch_.is_harmless) return;
+  set(cycle, {cycle, cause_of(alarm->rule), false, alarm->reason(), is_harmless}, log);
 }
 
-bool SafeStopLatch::permits(const Command& command, TurbineLogEntries& log) {
+bool SafeStopLatch::permits(const Command& command, bool is_clear, TurbineLogEntries& log) {
   const Cycle cycle = command.cycle;
   if (latch_.is_set() && command.released_stop != latch_.since) {
     trip(cycle, command.actuation.trip, log);
-    // A release takes effect only when this cycle ends, which is at most a cycle after the wake.
-    const bool is_due = latch_.recoverable && ++majority_cycles_ >= limits::cycles_to_release;
-    const bool too_late = is_due && lasted_ + timing_.cycle > timing_.ride_through;
-    if (latch_.recoverable && (too_late || command.generation != generation_)) {
-      set(cycle, {latch_.since, latch_.cause}, log);
-    }
-    if (!latch_.recoverable || !is_due) return false;
-    budget_left_ -= cost_by(cycle);
-    ++ride_throughs_;
+    const bool is_judged = command.restart.stop == latch_.since;
+    if (command.generation != generation_ || (is_judged && !command.restart.is_granted))
+      require_a_person(cycle, log);
+    const bool is_granted = is_judged && latch_.is_harmless && is_clear;
+    if (!is_granted && !rides_through(command, log)) return false;
   }
   if (latch_.is_set()) set(cycle, {}, log);
   generation_ = command.generation;
   return true;
 }
 
+bool SafeStopLatch::rides_through(const Command& command, TurbineLogEntries& log) {
+  if (!latch_.recoverable || ++majority_cycles_ < limits::cycles_to_release) return false;
+  // A release takes effect only when this cycle ends, which is at most a cycle after the wake.
+  if (lasted_ + timing_.cycle > timing_.ride_through) {
+    end_ride_through(command.cycle, log);
+    return false;
+  }
+  budget_left_ -= cost_by(command.cycle);
+  ++ride_throughs_;
+  return true;
+}
+
 void SafeStopLatch::latch_unproven(const Command& command, TurbineLogEntries& log) {
-  if (latch_.needs_restart() && latch_.since != command.released_stop) return;
+  if (latch_.needs_restart() && latch_.since != command.released_stop)
+    return require_a_person(command.cycle, log);
   set(command.cycle, {command.cycle, StopCause::unproven}, log);
 }
 

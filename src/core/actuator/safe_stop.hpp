@@ -1,4 +1,4 @@
-// The latch that holds a safe stop, and the two ways to release it.
+// The latch that holds a safe stop, and the three ways to release it.
 //
 // Restart. An operator releases any stop, through a command that names the stop's first cycle.
 //
@@ -11,11 +11,17 @@
 // runs out. The budget is a token bucket. It spares the pitch drive, and makes an operator look at
 // a site that keeps stalling.
 //
+// Automatic restart. At a site with a RestartRules, a stop is *harmless* while all that has
+// happened in it is a loss of control, or an alarm of the class `stop`. The unit may then grant its
+// end (core/unit/automatic_restart.hpp). Any trip, a cold start, a restart of the turbine or the
+// unit's refusal takes that away, and nothing gives it back.
+//
 // The latch has no home but the turbine. proof.hpp says how it survives a restart.
 #pragma once
 
 #include "core/actuator/log_entries.hpp"
 #include "core/schedule/tdma.hpp"
+#include "core/sensors/sensor_monitor.hpp"
 
 namespace tidal {
 
@@ -43,10 +49,10 @@ class SafeStopLatch {
   // Begins a stop for lack of a majority or of commands.
   void begin(Cycle cycle, StopCause cause, TurbineLogEntries& log);
 
-  // Begins an unrecoverable stop. During a stop with another cause it begins a new one, so that a
+  // Begins an unrecoverable stop. During a stop with a milder cause it begins a new one, so that a
   // restart that is already on its way does not release it.
   void trip(Cycle cycle, Trip trip, TurbineLogEntries& log);
-  void trip(Cycle cycle, StopReason reason, TurbineLogEntries& log);
+  void trip(Cycle cycle, const std::optional<SensorAlarm>& alarm, TurbineLogEntries& log);
 
   // The turbine may have lost a stop in a restart. One that it found stays, with its cause, unless
   // that is an old one which `command` would release, or it could be ridden through.
@@ -58,11 +64,16 @@ class SafeStopLatch {
   void outlast_restart(const Command& command, TurbineLogEntries& log);
 
   // Call one of these two in each cycle. `permits` returns whether the majority's command may be
-  // obeyed, and if so releases any stop.
-  bool permits(const Command& command, TurbineLogEntries& log);
+  // obeyed, and if so releases any stop. The unit's own grant counts only if the turbine
+  // `is_clear`.
+  bool permits(const Command& command, bool is_clear, TurbineLogEntries& log);
   void miss_majority() { majority_cycles_ = 0; }
 
  private:
+  [[nodiscard]] bool would_be_harmless() const;
+  void require_a_person(Cycle cycle, TurbineLogEntries& log);
+  bool rides_through(const Command& command, TurbineLogEntries& log);
+  void end_ride_through(Cycle cycle, TurbineLogEntries& log);
   void grow_older(Cycle cycle, TurbineLogEntries& log);
   [[nodiscard]] Duration cost_by(Cycle cycle) const;
   void set(Cycle cycle, Latch latch, TurbineLogEntries& log);

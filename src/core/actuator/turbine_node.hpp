@@ -410,6 +410,7 @@ Sample TurbineNode<Object>::open(Cycle cycle, LocalTime now) {
   sample.feedback.energy_j = object_.energy_j();
   sample.feedback.energy_at_start_j = {energy_at_start_j_};
   sample.feedback.faults.value = object_.instruments().faults();
+  sample.feedback.warning = object_.instruments().warning();
   sample.feedback.last_test = object_.instruments().last_test();
   sample.feedback.losing_records = losing_records_;
   sample.feedback.disk_failing = lease_.is_disk_failing();
@@ -419,7 +420,8 @@ Sample TurbineNode<Object>::open(Cycle cycle, LocalTime now) {
   }
   log_.emplace_back(SampleRecord{cycle, sample.sensors, sample.feedback.latch.since, late, on_time,
                                  sample.feedback.durable, sample.feedback.latch.cause,
-                                 actuator_.locks(), samples_.last_voters()});
+                                 actuator_.locks(), samples_.last_voters(),
+                                 sample.feedback.latch.is_harmless});
   log_measurements(cycle);
   // The drives already have this cycle's demand, so only the next sample may show the stop.
   actuator_.check_sensors(object_.instruments().alarm(), cycle, log_);

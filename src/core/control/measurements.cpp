@@ -62,6 +62,8 @@ std::string describe(const StopReason& reason, const SignalCatalog& catalog) {
     case SensorRule::unwritable: return "the device does not take its outputs";
     case SensorRule::disagrees: return pair_of(reason.channel) + " disagree";
     case SensorRule::slow: return "the device or its driver is too slow to control the rotor";
+    case SensorRule::too_high: return name + " is too high";
+    case SensorRule::too_low: return name + " is too low";
     case SensorRule::untested:
       return "it needs a proof test by `tidal-turbine test`, and then a restart";
   }

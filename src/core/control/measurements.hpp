@@ -59,7 +59,9 @@ enum class SensorRule : std::uint8_t {
   disagrees,   // with what it is compared with: see core/sensors/comparisons.hpp
   slow,        // the loop through the device; it has no channel
   untested,    // no proof test is recorded; it has no channel
-  last = untested,
+  too_high,    // a good value beyond one of its thresholds
+  too_low,
+  last = too_low,
 };
 
 // Every turbine has these two beside the channels that its site declares. No sample carries them,

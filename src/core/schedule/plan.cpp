@@ -235,9 +235,11 @@ Hash timing_fingerprint_of(const ArrayConfig& config) {
     int horizon_cycles;
     Duration ride_through;
   };
-  const auto& [cycle, slot, bound, delay, _, drift_ppm, horizon, ride_through] = config.timing;
+  const auto& [cycle, slot, bound, delay, _, drift_ppm, horizon, ride_through, restart] =
+      config.timing;
   const AgreedTiming agreed{cycle, slot, bound, delay, drift_ppm, horizon, ride_through};
   Hash hash = hash_of(std::array{hash_of(agreed), fingerprint_of(config.ratings)});
+  if (restart) hash = hash_of(std::array{hash, hash_of(*restart)});
   if (!config.signals.empty()) hash = hash_of(std::array{hash, config.signals.fingerprint()});
   if (config.turbines_per_station == 1) return hash;  // as in the turbine files of earlier releases
   return hash_of(std::array{hash, hash_of(config.turbines_per_station)});

@@ -17,6 +17,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string_view>
 
 #include "core/base/ids.hpp"
@@ -36,6 +37,19 @@ constexpr Duration default_slot(Duration cycle) {
 // their readings allow. The bound only says how poor the readings may get before a replica is
 // silent. See journal/clock-margin.md.
 constexpr Duration widest_clock_bound(Duration slot) { return 4 * slot; }
+
+// When a unit ends a harmless stop by itself; see core/unit/automatic_restart.hpp.
+struct RestartRules {
+  static constexpr Duration shortest_wait = 1s;
+  static constexpr Duration longest_wait = 6h;
+  static constexpr int most_per_day = 10;
+
+  Duration after = 60s;      // for which the stop's cause must have been gone
+  Duration stagger = after;  // each unit waits a share of this besides, which it draws at random
+  int per_day = 3;           // in any 24 hours
+
+  friend bool operator==(const RestartRules&, const RestartRules&) = default;
+};
 
 // The same for every unit. `verify` in plan.hpp checks that these values fit together.
 struct Timing {
@@ -57,6 +71,10 @@ struct Timing {
   int horizon_cycles = 0;
   // A stop for lack of a majority is released if the majority is back within this time.
   Duration ride_through = 500ms;
+  // Gain: after a long pause of two hosts, or a sensor that flaps, turbines generate again with
+  // nobody there. Off, because a rotor then starts with nobody having looked at it. Turn it on at
+  // an unattended site whose people lock a turbine before they go near it. See journal/restarts.md.
+  std::optional<RestartRules> restart{};
 
   // Replicas on one machine round their sleeps up to a common tick, and so share timer interrupts.
   // A task may therefore begin up to a tick into its slot. See journal/cpu.md.

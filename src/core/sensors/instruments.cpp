@@ -68,6 +68,7 @@ Sensors Instruments::read(const DeviceValues& device) {
   const SignalSample sample = monitor_.examine(device, outputs_, std::exchange(since_read_, 0ns));
   const InputMeasurements& inputs = sample.inputs;
   alarm_ = is_tested_ ? sample.alarm : SensorAlarm{SensorRule::untested};
+  warning_ = sample.warning ? sample.warning->reason() : StopReason{};
   proof_readings_ = proof_readings_of(sample);
   faults_ = static_cast<std::uint32_t>(sample.faults.to_ulong());
   measurements_.clear();

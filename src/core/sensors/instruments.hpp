@@ -52,10 +52,11 @@ class Instruments {
   [[nodiscard]] TestNumber last_test() const { return last_test_; }
   void excuse(std::optional<std::uint8_t> channel) { monitor_.excuse(channel); }
 
-  // These four are as of the last `read`.
+  // These five are as of the last `read`.
   [[nodiscard]] std::uint32_t faults() const { return faults_; }  // a bit for each
   [[nodiscard]] const ProofReadings& proof_readings() const { return proof_readings_; }
   [[nodiscard]] const std::optional<SensorAlarm>& alarm() const { return alarm_; }
+  [[nodiscard]] StopReason warning() const { return warning_; }
   [[nodiscard]] const PackedMeasurements& measurements() const { return measurements_; }
 
   [[nodiscard]] const SignalSet& signals() const { return monitor_.signals(); }
@@ -70,6 +71,7 @@ class Instruments {
   Duration since_read_{};
   std::optional<std::int32_t> good_flow_mm_s_;
   std::optional<SensorAlarm> alarm_;
+  StopReason warning_;
   bool is_tested_ = true;
   TestNumber last_test_;
   ProofReadings proof_readings_;

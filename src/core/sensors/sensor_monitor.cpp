@@ -111,6 +111,10 @@ std::string describe(const SensorAlarm& alarm, const SignalSet& signals) {
       return fmt::format("{}: the loop takes {} ms, and the most is {:g}", text, alarm.counts,
                          in_ms(loop_contract::longest_loop));
     case SensorRule::out_of_range: return input.name + " " + describe_range(input, value);
+    case SensorRule::too_high:
+    case SensorRule::too_low:
+      return fmt::format("{}: it is {}, and its threshold is {}", text, with_unit(input, value),
+                         with_unit(input, input.from_counts(alarm.other_counts)));
     case SensorRule::jumping:
       return fmt::format("{}: it went to {} faster than {} in a second", text,
                          with_unit(input, value),
@@ -171,6 +175,9 @@ SignalSample SensorMonitor::examine(const DeviceValues& device, const OutputCoun
   find_stuck_inputs(sample, demands, elapsed);
   raise(sample, compare_pitch(sample.inputs[standard_input::pitch], demands, elapsed));
   raise(sample, compare_power(sample.inputs, demands, elapsed));
+  for (std::size_t index = 0; index < signals_.inputs.size(); ++index) {
+    check_thresholds(sample, index, elapsed);
+  }
   raise(sample, unreadable_fault);
 
   // A write may fail just before a read of a whole timeout, so this waits as long as for a stale
@@ -187,14 +194,18 @@ SignalSample SensorMonitor::examine(const DeviceValues& device, const OutputCoun
 
 void SensorMonitor::raise(SignalSample& sample, const std::optional<SensorAlarm>& alarm) const {
   if (!alarm) return;
-  if (!sample.alarm) sample.alarm = alarm;
+  if (alarm->stop_class == StopClass::warn) {
+    if (!sample.warning) sample.warning = alarm;
+    return;
+  }
+  if (!sample.alarm || alarm->stop_class > sample.alarm->stop_class) sample.alarm = alarm;
   const bool is_of_both_speeds =
       alarm->reason() == StopReason{SensorRule::disagrees, standard_input::rotor_speed};
   const bool is_excused = excused_ && (alarm->channel == excused_ || is_of_both_speeds);
   if (!sample.unexcused_alarm && !is_excused) sample.unexcused_alarm = alarm;
 }
 
-// The switch counts as a fault. Returns the alarm of one that cannot be read.
+// The switch counts as a fault. Returns the strictest alarm of those that cannot be read.
 std::optional<SensorAlarm> SensorMonitor::read_faults(SignalSample& sample,
                                                       const DeviceValues& device,
                                                       Duration elapsed) {
@@ -203,11 +214,17 @@ std::optional<SensorAlarm> SensorMonitor::read_faults(SignalSample& sample,
     const ChannelValue& channel = device.channels[index];
     const MeasurementQuality quality = quality_of(channel, signals_.stale_after(index));
     if (const auto alarm = debounce(index, {.quality = quality}, device, elapsed)) {
-      unreadable = alarm;
+      if (alarm->stop_class == StopClass::warn) raise(sample, alarm);
+      if (!unreadable || alarm->stop_class >= unreadable->stop_class) unreadable = alarm;
     }
     const bool present =
         channel.value && std::isfinite(*channel.value) && (*channel.value == 0) == is_zero_a_fault;
-    if (present) raise(sample, SensorAlarm{SensorRule::reported, channel_at(index, signals_)});
+    const bool is_switch = index == signals_.switch_index();
+    const SensorAlarm reported{
+        .rule = SensorRule::reported,
+        .channel = channel_at(index, signals_),
+        .stop_class = is_switch ? StopClass::trip : signals_.stop_class(index)};
+    if (present) raise(sample, reported);
     return present;
   };
   sample.has_switch_tripped = is_present(signals_.switch_index(), true);
@@ -215,6 +232,26 @@ std::optional<SensorAlarm> SensorMonitor::read_faults(SignalSample& sample,
     sample.faults[fault] = is_present(signals_.inputs.size() + fault, false);
   }
   return unreadable;
+}
+
+// A bad value says nothing either way, so an alarm stands until good values have ended it.
+void SensorMonitor::check_thresholds(SignalSample& sample, std::size_t input, Duration elapsed) {
+  const InputSignal& signal = signals_.inputs[input];
+  const Measurement& measurement = sample.inputs[input];
+  const std::int32_t counts = input == standard_input::flow
+                                  ? std::abs(std::max(measurement.counts, -INT32_MAX))
+                                  : measurement.counts;
+  for (std::size_t index = 0; const Threshold& threshold : signal.thresholds) {
+    LeakyBucket& beyond = histories_[input].beyond.at(index++);
+    if (is_good(measurement)) {
+      beyond.add(threshold.is_upper ? counts > threshold.counts : counts < threshold.counts,
+                 elapsed, std::max(least_patience, 3 * signal.update));
+    }
+    if (!beyond.is_raised()) continue;
+    raise(sample,
+          SensorAlarm{threshold.is_upper ? SensorRule::too_high : SensorRule::too_low,
+                      channel_at(input, signals_), counts, threshold.counts, threshold.stop_class});
+  }
 }
 
 Measurement SensorMonitor::measure(std::size_t index, const ChannelValue& channel,
@@ -342,7 +379,11 @@ void SensorMonitor::find_stuck_inputs(SignalSample& sample, const OutputCounts& 
     Measurement& measurement = sample.inputs[index];
     if (is_good(measurement)) measurement.quality = MeasurementQuality::stuck;
     if (!is_certain) continue;
-    raise(sample, SensorAlarm{SensorRule::stuck, channel_at(index, signals_), measurement.counts});
+    // A standard input that is stuck may pass for mended once its turbine is parked.
+    const StopClass stop_class =
+        signals_.is_declared(index) ? signals_.stop_class(index) : StopClass::trip;
+    raise(sample, SensorAlarm{SensorRule::stuck, channel_at(index, signals_), measurement.counts, 0,
+                              stop_class});
   }
 }
 
@@ -363,7 +404,7 @@ std::optional<SensorAlarm> SensorMonitor::debounce(std::size_t channel,
     history.latest_breach = {SensorRule::slow};
   } else if (is_bad) {
     history.latest_breach = {rule_broken_by(measurement.quality), channel_at(channel, signals_),
-                             measurement.counts};
+                             measurement.counts, 0, signals_.stop_class(channel)};
   }
   // One bad value of a slow sensor lasts for a whole update.
   const InputSignal* input = signals_.input_at(channel);

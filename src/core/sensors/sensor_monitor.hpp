@@ -40,7 +40,8 @@ struct SensorAlarm {
   SensorRule rule = SensorRule::stale;
   std::uint8_t channel = 0;
   std::int32_t counts = 0;        // the value that broke the rule, or a slow loop's milliseconds
-  std::int32_t other_counts = 0;  // the value that it disagrees with
+  std::int32_t other_counts = 0;  // the value that it disagrees with, or its threshold
+  StopClass stop_class = StopClass::trip;
 
   [[nodiscard]] StopReason reason() const { return {rule, channel}; }
   friend bool operator==(const SensorAlarm&, const SensorAlarm&) = default;
@@ -58,7 +59,8 @@ struct SignalSample {
   bool are_speeds_apart = false;
   bool has_switch_tripped = false;
   std::bitset<max_turbine_faults> faults;      // those that the turbine reports
-  std::optional<SensorAlarm> alarm;            // a fault of the turbine's comes before any other
+  std::optional<SensorAlarm> alarm;            // the strictest; of those, a fault comes first
+  std::optional<SensorAlarm> warning;          // the first of the class `warn`, which is no alarm
   std::optional<SensorAlarm> unexcused_alarm;  // the first that an unplugged speed does not explain
 };
 
@@ -105,6 +107,8 @@ class SensorMonitor {
     Duration arrival_age{};               // how old a good value is when it is first seen
     std::optional<Duration> jump_within;  // the time that the present jump had
 
+    std::array<LeakyBucket, max_thresholds> beyond{};
+
     LeakyBucket unmoved;
     std::optional<std::int32_t> unmoved_at;
     Duration unmoved_for{};
@@ -118,6 +122,7 @@ class SensorMonitor {
   void raise(SignalSample& sample, const std::optional<SensorAlarm>& alarm) const;
   std::optional<SensorAlarm> read_faults(SignalSample& sample, const DeviceValues& device,
                                          Duration elapsed);
+  void check_thresholds(SignalSample& sample, std::size_t input, Duration elapsed);
   Measurement measure(std::size_t index, const ChannelValue& channel, Duration elapsed);
   void find_stuck_inputs(SignalSample& sample, const OutputCounts& demands, Duration elapsed);
   std::optional<SensorAlarm> compare_speeds(SignalSample& sample, Duration elapsed);

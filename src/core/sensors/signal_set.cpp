@@ -16,6 +16,11 @@ const std::string& SignalSet::channel_name(std::size_t channel) const {
   return input != nullptr ? input->name : fault_at(channel).name;
 }
 
+StopClass SignalSet::stop_class(std::size_t channel) const {
+  const InputSignal* input = input_at(channel);
+  return input != nullptr ? input->stop_class : fault_at(channel).stop_class;
+}
+
 Duration SignalSet::stale_after(std::size_t channel) const {
   const InputSignal* input = input_at(channel);
   return input != nullptr ? input->stale_after : fault_at(channel).stale_after;

@@ -46,6 +46,21 @@ struct ParkedCounts {
   std::int32_t stuck_above = INT32_MAX;
 };
 
+// What an alarm does, mildest first.
+enum class StopClass : std::uint8_t {
+  warn,  // it is only shown
+  stop,  // it stops the turbine, which may restart by itself once the alarm has gone
+  trip,  // it stops the turbine until a person restarts it
+};
+
+struct Threshold {
+  StopClass stop_class = StopClass::trip;
+  bool is_upper = true;
+  std::int32_t counts = 0;  // a good value beyond this breaches it
+};
+
+inline constexpr std::size_t max_thresholds = 6;  // each class may have an upper and a lower one
+
 struct InputSignal : SignalScale {
   Duration update = 20ms;  // how often the device measures it
   Duration filter{};       // by how long the device's smoothing delays a speed
@@ -59,6 +74,9 @@ struct InputSignal : SignalScale {
   std::vector<CrossCheck> cross_checks;
   ParkedCounts parked{};
 
+  StopClass stop_class = StopClass::trip;  // of its bad values
+  Bounded<Threshold, max_thresholds> thresholds{};
+
   [[nodiscard]] Duration lag() const { return update + filter; }
 };
 
@@ -70,6 +88,7 @@ struct OutputSignal : SignalScale {
 struct TurbineFault {
   std::string name;
   Duration stale_after = least_patience;
+  StopClass stop_class = StopClass::trip;  // whether it is present, or cannot be read
 };
 
 inline constexpr std::size_t max_channels = overspeed_switch_channel + 1;
@@ -96,6 +115,7 @@ struct SignalSet {
   [[nodiscard]] const InputSignal* input_at(std::size_t channel) const;
   [[nodiscard]] const std::string& channel_name(std::size_t channel) const;
   [[nodiscard]] Duration stale_after(std::size_t channel) const;
+  [[nodiscard]] StopClass stop_class(std::size_t channel) const;
 
  private:
   [[nodiscard]] const TurbineFault& fault_at(std::size_t channel) const;

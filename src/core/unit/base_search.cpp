@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "core/unit/automatic_restart.hpp"
 #include "core/unit/membership.hpp"
 #include "core/unit/seal.hpp"
 #include "core/unit/setpoint_state.hpp"
@@ -469,6 +470,9 @@ void BaseSearch::start_cold(const ColdStartTally& tally, const Outlook& replica,
   // A unit that has never run starts with the first law of its build.
   if (configuration.law == Hash{}) configuration.law = replica.build.laws.front();
   GroundState state = tally.initial_state(configuration, unique(replica));
+  const Timing& timing = replica.topology.timetable.timing;
+  redate_restarts(state.setpoint_state, state.cycle, timing.cycle);
+  if (forced && timing.restart) spend_restarts(state.setpoint_state, state.cycle);
   if (holds_for_locks_ && !replica.topology.gateways.empty()) begin_hold(state.setpoint_state.seal);
   end_move(state, replica);
   adopt(state, replica);

@@ -453,7 +453,8 @@ Replica::Replica(const NodeConfig& config, const ReplicaStart& start)
                  config.timetable.timing.cycle,
                  config.ratings,
                  config.signals,
-                 config.timetable.timing.horizon_cycles}),
+                 config.timetable.timing.horizon_cycles,
+                 config.timetable.timing.restart}),
       base_search_(start.holds_for_locks),
       requests_(start.laws),
       persister_(start.disk

@@ -116,6 +116,7 @@ void Reporter::send_reports(const Outlook& replica, const DecidedSummary& decide
       .relatched = persister.state().relatched,
       .released = {stop_id_of(persister.state().in_force.released_stop)},
       .asks_for_check = {standing.asks_for_check},
+      .last_automatic_restart = persister.state().last_automatic_restart,
       .recorded = black_box_entries_};
   post_report(replica.topology.gateways, report, outbox);
   black_box_entries_.clear();

@@ -6,6 +6,7 @@
 #include <tuple>
 #include <utility>
 
+#include "core/unit/automatic_restart.hpp"
 #include "core/unit/export_allowance.hpp"
 #include "core/unit/in_force.hpp"
 #include "core/unit/interlock.hpp"
@@ -161,7 +162,7 @@ void StateMachine::step_agreed(const LogEntry& entry, const Note* note) {
 
   state_.lineage = hash_of(std::array{state_.lineage, hash_of(entry, first_format)});
   state_.place = state_.place + 1;
-  state_.cycle = entry.cycle;
+  const Cycle previous = std::exchange(state_.cycle, entry.cycle);
   // A replica reads receipts only from confirmed states, and an outage may outlast them.
   if (entry.poll.obeyed) drop_old_receipts(setpoints, state_.cycle);
   drop_spent_allowance(state_);
@@ -177,6 +178,8 @@ void StateMachine::step_agreed(const LogEntry& entry, const Note* note) {
   keep_outgoing(state_, before);
   follow_turbine_run(state_, entry.turbine_run, has_told_refutation);
   follow_proof_tests(state_, entry.last_test);
+  if (restart_ && follow_harmless_stop(state_, entry, previous, *restart_, cycle_length_))
+    save_turbine_run_again(state_);
   choose_leader(state_, note != nullptr && note->stands_down);
 }
 
@@ -207,8 +210,10 @@ void StateMachine::apply(const Note& note) {
     advance_move(note);
   }
   if (note.testimony &&
-      !has_lapsed(note.testimony->confirmation.value_or(Confirmation{}).expiry, now))
+      !has_lapsed(note.testimony->confirmation.value_or(Confirmation{}).expiry, now)) {
     apply_testimony(state_.setpoint_state, *note.testimony);
+    if (restart_ && note.testimony->confirmation) spend_restarts(state_.setpoint_state, now);
+  }
   if (note.allowance) grant(state_, *note.allowance);
   for (const Request& request : note.requests) {
     if (is_within(ratings_, request.change))
@@ -274,7 +279,7 @@ void StateMachine::run_law(const LogEntry& entry, Duration elapsed, bool is_rest
                  .ratings = ratings_,
                  .export_cap_w = export_cap_for_law(state_),
                  .signals = {signals_.get(), &entry.measurements}};
-  Trip unlatched = is_trip(entry.stop) ? Trip::none : state_.actuation.trip;
+  Trip unlatched = entry.has_tripped() ? Trip::none : state_.actuation.trip;
   LawFault& fault = state_.law.fault;
   const bool is_law_blank =
       std::exchange(state_.law.kept, {}) == Hash{} && state_.place == Place{1};
@@ -306,7 +311,7 @@ void StateMachine::run_law(const LogEntry& entry, Duration elapsed, bool is_rest
   fault = result.fault;
   is_law_lost_ = result.lost;
   // A fault is on no disk, so it counts as held by the law until the turbine has latched a trip.
-  if (fault == LawFault::none || is_trip(entry.stop))
+  if (fault == LawFault::none || entry.has_tripped())
     state_.law.may_hold_stop = result.may_hold_stop;
   state_.actuation =
       fault == LawFault::none ? result.actuation : trip_for_faulty_law(input.sensors, ratings_);
@@ -349,7 +354,8 @@ Ballot StateMachine::ballot(TurbineId unit) const {
                   .unit_format = setpoints.configuration.format,
                   .seated = state_.seated,
                   .law_may_hold_stop = state_.law.may_hold_stop,
-                  .last_test = setpoints.last_test};
+                  .last_test = setpoints.last_test,
+                  .restart = restart_verdict(state_)};
   if (const auto& move = state_.move) command.learner = Instance{{unit, move->replica}, move->host};
   return {command, successor_epoch(state_), digest_};
 }

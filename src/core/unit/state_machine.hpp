@@ -61,12 +61,14 @@ bool needs_no_law(const GroundState& state);
 class StateMachine {
  public:
   StateMachine(const AvailableLaws& laws, Duration cycle_length, const Ratings& ratings,
-               const SignalTable& signals = {}, std::int64_t horizon_cycles = 0)
+               const SignalTable& signals = {}, std::int64_t horizon_cycles = 0,
+               std::optional<RestartRules> restart = {})
       : laws_(laws),
         signals_(signals.empty() ? nullptr : std::make_shared<SignalTable>(signals)),
         cycle_length_(cycle_length),
         ratings_(ratings),
-        horizon_cycles_(static_cast<std::uint8_t>(horizon_cycles)) {}
+        horizon_cycles_(static_cast<std::uint8_t>(horizon_cycles)),
+        restart_(restart) {}
 
   // From the base of a run, whose digest is its `hash_of`. The law starts afresh, unless the base
   // keeps its state. If this machine lacks that state, it returns false and changes nothing.
@@ -127,6 +129,7 @@ class StateMachine {
   Duration cycle_length_;
   Ratings ratings_;
   std::uint8_t horizon_cycles_;
+  std::optional<RestartRules> restart_;
   GroundState state_;
   NoteKey key_{};
   bool is_law_lost_ = false;

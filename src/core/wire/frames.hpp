@@ -28,8 +28,9 @@ struct TimeOnly {};
 struct Latch {
   Cycle since;  // zero while there is none
   StopCause cause = StopCause::none;
-  bool recoverable = false;  // the majority's return would release it; if not, it needs a person
+  bool recoverable = false;  // the majority's return would release it; if not, it needs a restart
   StopReason reason{};
+  bool is_harmless = false;  // the unit may give that restart; if not, it takes a person
 
   [[nodiscard]] bool is_set() const { return since != Cycle{}; }
   [[nodiscard]] bool needs_restart() const { return is_set() && !recoverable; }
@@ -65,6 +66,8 @@ struct ActuatorFeedback {
   bool has_retained_proof = false;  // its proof never lay on a disk, which may be an old one
   bool law_may_hold_stop = false;   // as the last pair said, even before a restart
   TestNumber last_test{};           // the last proof test that the turbine knows was begun
+  bool has_alarm = false;           // of its instruments, so that a restart would begin a new stop
+  StopReason warning{};             // the first of those that stop nothing
 
   [[nodiscard]] bool has_taken_lock(LockId id) const {
     for (unsigned index = 0; index < locks.held.size(); ++index) {
@@ -128,8 +131,11 @@ struct SampleFrame {
 
   [[nodiscard]] LogEntry entry() const {
     const ActuatorFeedback& feedback = sample.feedback;
-    return {sample.cycle, sample.sensors, feedback.latch.cause, feedback.locks,
-            feedback.run, poll,           measurements,         feedback.last_test};
+    const Latch& latch = feedback.latch;
+    HarmlessStop harmless;
+    if (latch.needs_restart() && latch.is_harmless) harmless = {latch.since, feedback.has_alarm};
+    return {sample.cycle, sample.sensors, feedback.latch.cause, feedback.locks, feedback.run,
+            poll,         measurements,   feedback.last_test,   harmless};
   }
 };
 
@@ -137,6 +143,16 @@ struct Backlog {
   LogRun run;
   Extract<limits::bulk_bytes> extract;
 };
+
+// What the unit says of a harmless stop. One that it refuses to end then needs a person.
+struct RestartVerdict {
+  Cycle stop;  // zero while it says nothing
+  bool is_granted = false;
+
+  friend bool operator==(const RestartVerdict&, const RestartVerdict&) = default;
+};
+template <>
+inline constexpr bool is_sparse<RestartVerdict> = true;
 
 struct Command {
   Cycle cycle;
@@ -154,6 +170,7 @@ struct Command {
   std::optional<Instance> learner;  // who is to get samples too
   bool law_may_hold_stop = false;   // so that a cold start knows what it has lost
   TestNumber last_test{};           // the last that the unit has seen; it is saved with the run
+  RestartVerdict restart{};
 
   friend bool operator==(const Command&, const Command&) = default;
 };
@@ -399,6 +416,7 @@ struct Report {  // NOLINT(clang-analyzer-optin.performance.Padding): its order 
   Since<13, StopId> relatched{};
   Since<13, StopId> released{};      // the last latched stop that an operator has lifted
   Since<13, bool> asks_for_check{};  // of the sample's run, which has yet to obey a command
+  LastAutomaticRestart last_automatic_restart{};
   // What samples have brought since the last report. If that does not fit, a second report follows.
   Bounded<BlackBoxEntry, limits::report_period_cycles> recorded;
 };

@@ -12,6 +12,7 @@
 #include "core/base/ids.hpp"
 #include "core/base/limits.hpp"
 #include "core/control/signals.hpp"
+#include "core/schedule/tdma.hpp"
 
 namespace tidal {
 
@@ -351,9 +352,20 @@ inline constexpr bool is_sparse<TestNumber> = true;
 // The last run of its turbine that a unit has seen; see core/actuator/proof.hpp.
 struct TurbineRun {
   RunId id{};
-  // Of the runs and proof tests seen in this generation. It orders the saved copies.
+  // Of the runs, proof tests and automatic restarts of this generation. It orders the saved copies.
   std::uint16_t count = 0;
 };
+
+// The last stop that the unit has ended by itself, for the audit trail.
+struct LastAutomaticRestart {
+  std::uint32_t number = 0;  // of all that it has ever made
+  Cycle cycle;
+  StopCause cause = StopCause::none;
+
+  friend bool operator==(const LastAutomaticRestart&, const LastAutomaticRestart&) = default;
+};
+template <>
+inline constexpr bool is_sparse<LastAutomaticRestart> = true;
 
 // Which host runs each replica of a unit.
 struct Assignment {
@@ -406,6 +418,9 @@ struct SetpointState {
   Since<13, std::uint8_t> delay_cycles{};
   TestNumber
       last_test{};  // the last proof test that was begun; see core/actuator/device_control.hpp
+  // The automatic restarts that count against the last day, oldest first.
+  Bounded<Cycle, RestartRules::most_per_day> counted_restarts{};
+  LastAutomaticRestart last_automatic_restart{};
 
   [[nodiscard]] Cycle start_of(const Receipt& receipt) const {
     return newest_start - static_cast<std::uint8_t>(newest_start.value - receipt.start_low_byte);
@@ -587,6 +602,21 @@ struct Outgoing {
   friend bool operator==(const Outgoing&, const Outgoing&) = default;
 };
 
+// How far a unit has come with ending one stop; see core/unit/automatic_restart.hpp.
+struct RestartWait {
+  enum class RestartStage : std::uint8_t { waiting, counted, granted, refused, last = refused };
+
+  Cycle stop;  // zero for none
+  StopCause cause = StopCause::none;
+  Cycle quiet_since;
+  Cycle last_pair;
+  RestartStage stage = RestartStage::waiting;
+
+  friend bool operator==(const RestartWait&, const RestartWait&) = default;
+};
+template <>
+inline constexpr bool is_sparse<RestartWait> = true;
+
 struct GroundState {
   LogRun run;
   Place place;  // of the last entry that was stepped; zero in the run's base
@@ -602,10 +632,11 @@ struct GroundState {
   std::optional<Allowance> allowance;  // includes one that has lapsed, and still holds the cap down
   Assignment seated;                   // whose votes the turbine is to count
   std::optional<Relocation> move;
-  bool is_run_saved = false;  // two disks have the `turbine_run` and the `last_test`
+  bool is_run_saved = false;  // two disks have the present `turbine_run.count`
   Since<13, Bounded<Outgoing, limits::longest_horizon_cycles>> outgoing{};  // oldest first
   // A rehearsal loses this if it picks a wrong format.
   Since<rehearsal_format, bool> is_rehearsed{};
+  RestartWait restart{};
 
   [[nodiscard]] bool is_held() const { return setpoint_state.seal.is_held; }
   [[nodiscard]] const Configuration& configuration() const { return setpoint_state.configuration; }

@@ -68,6 +68,16 @@ struct Poll {
   }
 };
 
+// A latched stop that the unit may end by itself.
+struct HarmlessStop {
+  Cycle since;  // zero for none
+  bool has_alarm = false;
+
+  friend bool operator==(const HarmlessStop&, const HarmlessStop&) = default;
+};
+template <>
+inline constexpr bool is_sparse<HarmlessStop> = true;
+
 struct LogEntry {
   Cycle cycle;
   Sensors sensors;
@@ -77,6 +87,10 @@ struct LogEntry {
   Poll poll;
   PackedMeasurements measurements{};
   TestNumber last_test{};
+  HarmlessStop harmless{};
+
+  // Whether the turbine has latched a trip that only a person can end.
+  [[nodiscard]] bool has_tripped() const { return is_trip(stop) && harmless.since == Cycle{}; }
 };
 
 // Consecutive entries, each encoded in the first format, for a replica that has missed them.

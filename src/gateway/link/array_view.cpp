@@ -99,6 +99,11 @@ void Summary::add(const TurbineView& turbine, std::int64_t weight) {
   reintegrated_replicas += weight * turbine.reintegrated_replicas;
   if (turbine.drain.subject()) drained_replicas += weight;
   if (turbine.stops_often) stops_often += weight;
+  const Latch& latch = turbine.sample.feedback.latch;
+  const bool has_lost_control =
+      latch.cause == StopCause::no_majority || latch.cause == StopCause::watchdog;
+  if (turbine.is_measured() && latch.needs_restart() && has_lost_control)
+    stopped_for_control += weight;
   if (!turbine.is_measured()) {
     stale += weight;
     return;
@@ -230,6 +235,7 @@ void ArrayView::update_decisions(UnitRecord& unit, const Report& report, LocalTi
     unit.law = report.law;
     unit.law_fault = report.law_fault;
     unit.restarts = report.restarts;
+    unit.last_automatic_restart = report.last_automatic_restart;
     unit.allowance = report.allowance;
     unit.seal = report.seal;
     unit.membership_decided = report.decided;
@@ -358,6 +364,7 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
   if (view.condition == Condition::commanded) view.mode = unit.mode;
   view.state = state_of(view);
   view.restarts = unit.restarts;
+  view.last_automatic_restart = unit.last_automatic_restart;
   if (unit.allowance) add_allowance(view, *unit.allowance);
   const std::optional<LocalTime>& oldest = unit.release_times.front();
   view.stops_often = oldest && now - *oldest < frequent_stops_window;

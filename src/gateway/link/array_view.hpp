@@ -172,7 +172,8 @@ struct TurbineView {
   Cycle law_since;  // the date of the first configuration with its law that this gateway has seen
   Hash law{};       // the running law; zero until a replica has reported it
   LawFault law_fault = LawFault::none;
-  std::optional<std::uint32_t> restarts;      // by operators
+  std::optional<std::uint32_t> restarts;  // by operators
+  LastAutomaticRestart last_automatic_restart;
   std::optional<Allowance> allowance;         // as last decided, until it lapses
   std::optional<Allowance> lapsed_allowance;  // while it still holds the cap down
 
@@ -230,7 +231,8 @@ struct Summary {
   std::size_t turbines = 0;  // in service
   std::size_t commanded = 0;
   std::size_t stopped = 0;  // waiting for a restart, whether or not their units have a majority
-  std::size_t stale = 0;    // or silent
+  std::size_t stopped_for_control = 0;  // those of them whose only cause is that they lost control
+  std::size_t stale = 0;                // or silent
   std::size_t reintegrated_replicas = 0;
   std::size_t drained_replicas = 0;
   // This sum and the next four leave out turbines that are stale or silent.
@@ -291,6 +293,9 @@ class ArrayView {
     return last_updates_[turbine];
   }
 
+  [[nodiscard]] const LastAutomaticRestart& last_automatic_restart(TurbineId id) const {
+    return units_[id].last_automatic_restart;
+  }
   [[nodiscard]] TurbineView turbine(TurbineId turbine, LocalTime now) const;
   // These two are as in the turbine's view, and far cheaper.
   [[nodiscard]] const VersionedSetpoints& newest(TurbineId turbine) const {
@@ -380,6 +385,7 @@ class ArrayView {
     std::array<std::optional<LocalTime>, frequent_stops_count> release_times;
     StopTimes stops;
     std::optional<std::uint32_t> restarts;
+    LastAutomaticRestart last_automatic_restart;
     std::optional<Allowance> allowance;
   };
 

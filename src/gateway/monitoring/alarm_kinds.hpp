@@ -38,6 +38,7 @@ enum class AlarmKind : std::uint8_t {
   locks_unconfirmed,
   network_failed,
   low_headroom,
+  turbine_warning,
 };
 
 enum class Priority : std::uint8_t { high, medium, low, last = low };
@@ -138,11 +139,17 @@ inline constexpr auto alarm_traits = std::to_array<AlarmTraits>({
      "running out of CPU",
      "Take other work off the host, or add cores or hosts. Once it runs out, it leaves some units "
      "with two replicas."},
+    {AlarmKind::turbine_warning, "turbine_warning", Subject::turbine, Priority::low, 1s,
+     "one of its signals warns", "The turbine's status names the signal. The turbine runs on."},
 });
 
 constexpr const AlarmTraits& traits_of(AlarmKind kind) {
   return alarm_traits.at(static_cast<std::size_t>(kind));
 }
+
+inline constexpr std::string_view advice_on_harmless_stop =
+    "It restarts by itself once the cause has been gone for a while. Stop or lock it to prevent "
+    "that.";
 
 // No turbine can tell a power cut from other ways to lose its machine, or its hosts all at once.
 constexpr std::string_view advice_on_stop(std::string_view cause) {

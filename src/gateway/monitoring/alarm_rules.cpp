@@ -200,6 +200,8 @@ Evaluation AlarmRules::on_turbine(AlarmKind kind, TurbineId id) const {
   if (kind == AlarmKind::turbine_silent)
     return unless(is_plant_lost, abnormal_if(!turbine.is_measured()));
   if (!turbine.is_measured()) return Evaluation::unknown;
+  if (kind == AlarmKind::turbine_warning)
+    return abnormal_if(turbine.sample.feedback.warning.rule != SensorRule::none);
   const bool is_held = turbine.blocked_by != ColdStartBlock::none;
   if (kind == AlarmKind::unit_held) return abnormal_if(is_held);
   return unless(is_held || turbine.sample.feedback.latch.needs_restart(),

@@ -40,6 +40,9 @@ Json LatestSignals::json(TurbineId turbine, const TurbineView& view,
   if (!view.is_measured()) return json;
   const Latch& latch = view.sample.feedback.latch;
   if (latch.needs_restart()) json["stop"]["advice"] = advice_on_stop(name_of(latch.cause));
+  if (latch.needs_restart() && latch.is_harmless) json["stop"]["advice"] = advice_on_harmless_stop;
+  const StopReason& warning = view.sample.feedback.warning;
+  if (warning.rule != SensorRule::none) json["warning"] = describe(warning, catalog);
   const StopReason& reason = latch.reason;
   if (reason.rule != SensorRule::none) json["stop"]["reason"] = describe(reason, catalog);
   for (std::size_t index = 0; index < catalog.faults.size(); ++index) {

@@ -68,7 +68,8 @@ void put_measurements(std::string& text, const Sample& sample) {
   put_field(text, "deputy_commands", feedback.deputy_commands);
   if (feedback.disk_failing) text += R"(,"disk_failing":true)";
   if (const Latch& latch = feedback.latch; latch.needs_restart()) {
-    put(text, R"(,"stop":{{"since":{},"cause":"{}"}})", latch.since.value, name_of(latch.cause));
+    put(text, R"(,"stop":{{"since":{},"cause":"{}"{}}})", latch.since.value, name_of(latch.cause),
+        latch.is_harmless ? R"(,"harmless":true)" : "");
   }
 }
 
@@ -141,6 +142,8 @@ void put_turbine(std::string& text, TurbineId turbine, const TurbineView& view,
   if (view.law != Hash{}) put_field(text, "law", law_name(view.law));
   if (view.law_fault != LawFault::none) put_field(text, "law_fault", name_of(view.law_fault));
   if (view.restarts) put_field(text, "restarts", *view.restarts);
+  if (const std::uint32_t made = view.last_automatic_restart.number; made > 0)
+    put_field(text, "automatic_restarts", made);
   if (view.stops_often) text += R"(,"stops_often":true)";
   if (view.mode) put_field(text, "mode", name_of(*view.mode));
   if (view.blocked_by != ColdStartBlock::none) {
@@ -247,6 +250,7 @@ std::string to_json(const Summary& summary) {
       summary.power_w, summary.power_limit_w);
   put(text, R"("ratings":{{"power_w":{},"speed_urad_s":{},"lowest_speed_urad_s":{}}},)",
       summary.ratings.power_w, summary.ratings.speed_urad_s, summary.ratings.lowest_speed_urad_s);
+  put(text, R"("stopped_for_control":{},)", summary.stopped_for_control);
   put(text,
       R"("missed_cycles":{},"released_stops":{},"deputy_commands":{},"stops_often":{},"states":{{)",
       summary.missed_cycles, summary.released_stops, summary.deputy_commands, summary.stops_often);
@@ -354,6 +358,7 @@ std::optional<Summary> summary_from(std::string_view json) try {
                   .turbines = body.at("turbines"),
                   .commanded = body.at("commanded"),
                   .stopped = body.at("stopped"),
+                  .stopped_for_control = body.value("stopped_for_control", std::size_t{0}),
                   .stale = body.at("stale"),
                   .reintegrated_replicas = body.at("whole_replicas"),
                   .drained_replicas = body.at("drained_replicas"),

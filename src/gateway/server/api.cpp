@@ -48,6 +48,7 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
           [&] { return gateway.view().clocks(loop.now(), loop.utc()).cycle; },
           setup_.longest_disk_wait),
       unlogged_stops_(loop, gateway.view(), ledgers_.audit(), trail_),
+      restart_audit_(loop, gateway.view(), ledgers_.accounts(), trail_),
       credentials_(loop, ledgers_.accounts(), setup_.token),
       passwords_(loop, setup_.hash_cost),
       witness_keeper_(gateway.witness(), loop, setup_.folder),
@@ -169,6 +170,7 @@ void Api::advance() {
   energy_.advance();
   backfill_.advance();
   unlogged_stops_.advance();
+  restart_audit_.advance();
 }
 
 }  // namespace tidal::gateway

@@ -23,6 +23,7 @@
 #include "gateway/shift/webhook_routes.hpp"
 #include "gateway/store/audit_trail.hpp"
 #include "gateway/store/counted_answers.hpp"
+#include "gateway/store/restart_audit.hpp"
 #include "gateway/store/routes.hpp"
 #include "gateway/store/unlogged_stops.hpp"
 
@@ -89,6 +90,7 @@ class Api {
   CountedAnswers counted_answers_;
   AuditTrail trail_;
   UnloggedStops unlogged_stops_;
+  RestartAudit restart_audit_;
   Credentials credentials_;
   PasswordHasher passwords_;
   WitnessKeeper witness_keeper_;

@@ -115,7 +115,8 @@ void Measures::add_stops(const AnalyzedRun& run) {
   for (const StopEpisode& stop : run.stops) {
     is_counted &= stop.takes_over;
     if (boost::icl::is_empty(stop.cycles & run.window)) continue;
-    if (stop.latched && !std::exchange(is_counted, true)) ++counts_.latched_stops;
+    if (stop.latched && !std::exchange(is_counted, true))
+      ++(stop.is_automatic ? counts_.automatic_restarts : counts_.latched_stops);
     if (!stop.latched && stop.released) ++counts_.released_stops;
     if (stop.ended_by) ++counts_.ride_throughs_ended.at(static_cast<std::size_t>(*stop.ended_by));
   }
@@ -222,9 +223,9 @@ void Measures::merge(const Measures& other) {
   for (const auto sum :
        {&RunFigures::turbine_cycles, &RunFigures::unserved, &RunFigures::held_cycles,
         &RunFigures::latched_stops, &RunFigures::missed, &RunFigures::plant_late_cycles,
-        &RunFigures::deputy_commands, &RunFigures::released_stops, &RunFigures::machine_stall_gaps,
-        &RunFigures::leader_faults, &RunFigures::safe_stops, &RunFigures::needless_stops,
-        &RunFigures::setpoints_saved, &RunFigures::setpoints_refused,
+        &RunFigures::deputy_commands, &RunFigures::released_stops, &RunFigures::automatic_restarts,
+        &RunFigures::machine_stall_gaps, &RunFigures::leader_faults, &RunFigures::safe_stops,
+        &RunFigures::needless_stops, &RunFigures::setpoints_saved, &RunFigures::setpoints_refused,
         &RunFigures::setpoints_unknown, &RunFigures::moves}) {
     counts_.*sum += other.counts_.*sum;
   }

@@ -168,7 +168,8 @@ bool is_still_stopped(const AnalyzedRun& run, const SampleRecord& last, const Sa
     return true;
   }
   if (next.stop_cause == StopCause::unproven) return is_new_plant;
-  return is_trip(next.stop_cause) && !is_trip(last.stop_cause);
+  return is_trip(next.stop_cause) &&
+         (!is_trip(last.stop_cause) || (next.has_tripped() && !last.has_tripped()));
 }
 
 // Whatever the cause, a turbine does not keep running without commands, or on deputies' commands
@@ -197,7 +198,7 @@ void check_actuator_stops(const AnalyzedRun& run, Findings& findings) {
     is_new_plant = may_be_new_plant || (is_new_plant && !holds(commanded, last.cycle));
     if (!running || holds(relayed, last.cycle)) of_majority.end();
     if (!may_be_new_plant && holds(tripped, last.cycle)) {
-      findings.expect(is_trip(next.stop_cause), p6, last.cycle, "a trip did not latch");
+      findings.expect(next.has_tripped(), p6, last.cycle, "a trip did not latch");
     }
     if (may_be_new_plant || (last.latched_stop == Cycle{} && next.latched_stop != Cycle{})) {
       running = false;

@@ -93,7 +93,7 @@ class LawReplay {
     known_ &= failed_ || is_reported_failed_ || running_ != nullptr;
     if (!known_) return std::nullopt;
     Actuation actuation = call(input);
-    if (last_.trip != Trip::none && !is_trip(sample->stop_cause)) actuation.trip = last_.trip;
+    if (last_.trip != Trip::none && !sample->has_tripped()) actuation.trip = last_.trip;
     last_ = actuation;
     return actuation;
   }

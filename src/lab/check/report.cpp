@@ -59,6 +59,7 @@ json figures_json(const RunFigures& figures) {
           {"resume_cycles_max", figures.resume_cycles_max},
           {"latched_stops", figures.latched_stops},
           {"released_stops", figures.released_stops},
+          {"automatic_restarts", figures.automatic_restarts},
           {"deputy_commands", figures.deputy_commands},
           {"missed", figures.missed},
           {"missed_per_million", figures.missed_per_million},

@@ -81,6 +81,7 @@ struct RunFigures {
   std::uint64_t resume_cycles_max = 0;
   std::uint64_t latched_stops = 0;
   std::uint64_t released_stops = 0;
+  std::uint64_t automatic_restarts = 0;  // of stops that are not among the latched ones
   // By reason, the stops that began as recoverable and ceased to be.
   std::array<std::uint64_t, static_cast<std::size_t>(RideThroughObstacle::last) + 1>
       ride_throughs_ended{};

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "lab/check/automatic_restarts.hpp"
+
 namespace tidal::lab {
 namespace {
 
@@ -266,7 +268,9 @@ std::vector<StopEpisode> follow_stops(const UnitRun& run,
     follower.take(sample);
   }
   take_changes(UINT32_MAX, Cycle{UINT64_MAX});
-  return follower.finish();
+  std::vector<StopEpisode> stops = follower.finish();
+  judge_automatic_restarts(run, generations, replay, votes, stops);
+  return stops;
 }
 
 }  // namespace tidal::lab

@@ -17,9 +17,10 @@ struct StopEpisode {
   bool takes_over = false;  // it replaced a stop that was still in force
   bool renames = false;     // a pair with a restart of that latched stop gave it this name
 
-  std::optional<Cycle> latched;   // from then on it needed a person
+  std::optional<Cycle> latched;   // from then on it needed a restart
   std::optional<Cycle> released;  // by a person or not
   std::string objection;          // why that release was no valid ride-through, if it was not
+  bool is_automatic = false;      // the unit ended it, as the site's RestartRules allows
 
   std::optional<RideThroughObstacle> ended_by;  // if it began as recoverable, and ceased to be
   bool latched_late = false;     // it was called recoverable when it was too old, or a trip

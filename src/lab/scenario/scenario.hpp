@@ -295,7 +295,8 @@ enum class RandomStream : std::uint8_t {
   plant_disks,
   lasting_faults,
   whole_gateways,
-  wiring
+  wiring,
+  restarts
 };
 Random random_for(const Scenario& scenario, RandomStream stream);
 

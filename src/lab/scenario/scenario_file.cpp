@@ -63,6 +63,15 @@ void describe(Form& form, Timing& timing) {
 }
 
 template <typename Form>
+void describe(Form& form, RestartRules& policy) {
+  constexpr Duration longest_wait = RestartRules::longest_wait;
+  form.duration("after_s", policy.after, 1s, RestartRules::shortest_wait, longest_wait);
+  form.by_default(policy.stagger, policy.after);
+  form.duration("stagger_s", policy.stagger, 1s, 0s, longest_wait);
+  form.integer("per_day", policy.per_day, 1, RestartRules::most_per_day);
+}
+
+template <typename Form>
 void describe(Form& form, Ratings& ratings) {
   for_each_rating(ratings, [&]<typename T>(std::string_view key, T& value, T least, T most) {
     if constexpr (std::is_integral_v<T>) {
@@ -257,6 +266,8 @@ void describe(Form& form, Scenario& scenario) {
   form.duration("duration_s", scenario.duration, 1s, 1ms, longest);
   form.section("array", scenario.array);
   form.section("timing", scenario.timing);
+  std::optional<RestartRules>& restart = scenario.timing.restart;
+  if (form.present("restart", restart)) form.section("restart", *restart);
   form.section("ratings", scenario.ratings);
   if (form.present("law", scenario.law)) form.section("law", *scenario.law);
   form.section("clocks", scenario.clocks);

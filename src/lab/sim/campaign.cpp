@@ -157,6 +157,7 @@ void count_terms(Coverage& coverage, const Evidence& evidence) {
 void count_service(Coverage& coverage, const RunFigures& figures) {
   count(coverage, "command: a deputy's obeyed", figures.deputy_commands);
   count(coverage, "ride-through: released", figures.released_stops);
+  count(coverage, "automatic restart", figures.automatic_restarts);
   for (const RideThroughObstacle reason :
        {RideThroughObstacle::trip, RideThroughObstacle::new_plant,
         RideThroughObstacle::new_generation, RideThroughObstacle::budget,

@@ -310,6 +310,16 @@ void draw_wiring(std::vector<Scenario>& scenarios) {
   }
 }
 
+// Lets the units of some runs restart their turbines, soon enough to race with the operators.
+void draw_restarts(std::vector<Scenario>& scenarios) {
+  ScenarioRng rng{random_for(scenarios.front(), RandomStream::restarts).next()};
+  for (Scenario& scenario : scenarios) {
+    if (!rng.chance(0.2)) continue;
+    scenario.timing.restart = {1s, rng.one_of({0ms, 300ms}), rng.one_of({1, 3})};
+    if (rng.chance(0.7)) scenario.operators.auto_restarts = 0;
+  }
+}
+
 }  // namespace
 
 bool ends_under_a_fault(const Scenario& scenario) {
@@ -355,6 +365,7 @@ std::vector<Scenario> draw_scenarios(std::uint64_t seed) {
   draw_lasting_fault(scenario, scenarios);
   draw_whole_gateways(scenarios);
   draw_wiring(scenarios);
+  draw_restarts(scenarios);
   return scenarios;
 }
 

@@ -9,6 +9,7 @@
 
 #include "config/signal_sections.hpp"
 #include "turbine/setup/protection.hpp"
+#include "turbine/setup/stop_classes.hpp"
 
 namespace tidal {
 namespace {
@@ -81,6 +82,7 @@ Duration usual_stale_after(Duration update, Duration poll) {
 void read_fault(TomlTable& section, TurbineFault& fault, Duration poll) {
   fault.stale_after = read_milliseconds(section, "stale_after_ms", 2 * poll, longest_stale,
                                         usual_stale_after(0ns, poll));
+  fault.stop_class = read_stop_class(section, fault.name, fault.name == overspeed_switch_name);
 }
 
 void read_input(TomlTable& section, InputSignal& input, bool is_standard, Duration poll) {
@@ -92,6 +94,9 @@ void read_input(TomlTable& section, InputSignal& input, bool is_standard, Durati
   input.update = read_milliseconds(section, "update_ms", 1ms, longest_stale / 3, input.update);
   input.stale_after = read_milliseconds(section, "stale_after_ms", 2 * poll, longest_stale,
                                         usual_stale_after(input.update, poll));
+  // A library is not called while an input that has a DISCON record is bad.
+  input.stop_class =
+      read_stop_class(section, input.name, is_standard || required_unit(input.name).has_value());
 }
 
 void read_stuck_after(TomlTable& section, InputSignal& input, Duration poll) {
@@ -228,6 +233,7 @@ SignalDeclarations read_declarations(TomlTable& root, Duration poll) {
     TomlTable& section = channels[index] ? *channels[index] : empty;
     read_input(section, signals.inputs[index], index < standard_input::count, poll);
     read_stuck_after(section, signals.inputs[index], poll);
+    read_thresholds(section, signals.inputs[index]);
   }
   for (std::size_t index = 0; index < channels.size(); ++index) {
     if (channels[index]) read_cross_check(*channels[index], signals.inputs, index);

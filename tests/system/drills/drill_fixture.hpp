@@ -62,6 +62,7 @@ class Drills : public testing::Test {
                                            size.spares, in_s(size.spare_after), size.zones,
                                            size.hosts, std::max(size.turbines / 2, 20)),
                                "the test's scenario");
+    scenario_.timing.restart = restart_;
     if (is_simulated()) {
       EXPECT_THAT(sim::simulate_into(out_, scenario_).failures, testing::IsEmpty());
     } else {
@@ -153,6 +154,7 @@ class Drills : public testing::Test {
           boost::replace_all_copy(
               std::string{testing::UnitTest::GetInstance()->current_test_info()->name()}, "/", "-"),
           ::getpid());
+  std::optional<RestartRules> restart_;
   Scenario scenario_;
   RunReport report_;
   Starvation starvation_;

@@ -189,6 +189,17 @@ TEST_P(Faults, WithRideThroughOffTheSamePauseLatchesEveryTurbine) {
       std::ranges::includes(report_.stopped_turbines, awake_in_the_pause(load_evidence(out_))));
 }
 
+TEST_P(Faults, TurbinesRestartByThemselvesBesideADeadHostUnlessLockedOrTripped) {
+  restart_ = {.after = 1s, .stagger = 1s};
+  drill(9, R"({at_s = 0.3, do = "lock", holder = "diver", target = "turbine:0"},
+              {at_s = 0.3, do = "sensor", fault = "stale", target = "turbine:1", for_ms = 500},
+              {at_s = 1, do = "kill", target = "host:0"},
+              {at_s = 1.5, do = "pause", target = "host:all", for_ms = 2000})");
+  expect_stopped({0, 1});
+  expect_service(report_.figures.automatic_restarts >= array_size().turbines - 2U,
+                 "every other turbine has restarted by itself");
+}
+
 TEST_P(Faults, DeputiesServeWhileOneOfTheLastTwoReplicasIsPaused) {
   drill(3, R"({at_s = 0.3, do = "kill", target = "follower:all", for_ms = 1200},
               {at_s = 0.5, do = "pause", target = "host:any", for_ms = 20, every_s = 0.0907, times = 10})",

@@ -8,6 +8,7 @@ import math
 from collections import defaultdict, namedtuple
 from itertools import pairwise
 
+from judge import restarts
 from judge.history import LOST_LIMIT, within
 
 SLACK = 2  # cycles by which the clients' and the faults' times may be off
@@ -297,7 +298,9 @@ def lost_volatile_state(turbine, stop):
 
 
 def releases(turbine):
-    """P6: a stop that no operator ended must have met every condition for a ride-through."""
+    """P6: a stop that no operator ended must have met every condition for a ride-through, or
+    for an automatic restart."""
+    automatic = []
     controls = (row for row in turbine.commands if row.kind == "control")
     held = {row.cycle for row in controls if row.reason == "latched"}
     shown = {one.row["stop"]["since"] for one in turbine.readings if "stop" in one.row}
@@ -305,6 +308,9 @@ def releases(turbine):
         held_here = {cycle for cycle in held if stop.cycle < cycle < stop.resumed}
         held -= held_here
         if stop.resumed == math.inf or was_restarted(turbine, stop.cycle, stop.resumed):
+            continue
+        if turbine.restart and not stop.is_short:
+            automatic.append((stop.cycle, stop.resumed))
             continue
         run_up = range(min(sorted(held_here)[-2:], default=stop.resumed), stop.resumed)
         broken = any(n not in held_here and not was_late(turbine, n, n) for n in run_up)
@@ -321,8 +327,16 @@ def releases(turbine):
     commanded = [row.cycle for row in accepted(turbine, "control")]
     for before, after in pairwise(commanded if held else []):  # a trip has no row of its own
         is_trip = after > before + 1 and any(before < n < after for n in held)
-        if is_trip and not was_restarted(turbine, before, after):
+        if not is_trip or was_restarted(turbine, before, after):
+            continue
+        if turbine.restart:
+            automatic.append((before, after))
+        else:
             yield f"the trip after cycle {before} was released in cycle {after}"
+    for since, resumed in automatic:
+        earlier = [end for _, end in automatic if end < resumed]
+        for why in restarts.objections(turbine, since, resumed, earlier):
+            yield f"the stop of cycle {since} ended by itself in cycle {resumed}, {why}"
 
 
 def ride_through(turbine):

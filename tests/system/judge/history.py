@@ -56,6 +56,7 @@ ANY_FAULT = Fault("not on record", {0, 1, 2}, True, -math.inf, None, None, math.
 class Turbine:
     number: int
     was_added: bool = False  # by `tidal grow`, and so born stopped
+    restart: object = None  # a judge.restarts.Policy, if the site has one
     commands: list = field(default_factory=list)
     hashes: list = field(default_factory=list)
     unconfirmed: list = field(default_factory=list)  # hashes that were computed, and no more
