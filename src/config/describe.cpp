@@ -8,6 +8,7 @@
 #include <set>
 
 #include "core/schedule/array_config.hpp"
+#include "core/schedule/link_rates.hpp"
 #include "core/schedule/plan.hpp"
 #include "core/schedule/stage.hpp"
 #include "core/schedule/tdma.hpp"
@@ -27,7 +28,7 @@ std::string summary_text(const Schedule& schedule, const PlacementStats& stats) 
   return fmt::format(
       "Schedule {}, verified\n"
       "  turbines {}, hosts {}, spares {}, plants {}, gateways {}\n"
-      "  networks {}, I/O stations {}\n"
+      "  networks {}, I/O stations {}, groups {} of up to {}\n"
       "  cycle {} ms, slot {} ms, network delay {} us, turbine delay {} us\n"
       "  clock bound {} us, of which these delays and a drift of {} ppm need {}\n"
       "  deputies' horizon {} cycles, ride-through {} ms\n"
@@ -35,12 +36,12 @@ std::string summary_text(const Schedule& schedule, const PlacementStats& stats) 
       "  losing two hosts stops at most {}; {} of the {} pairs stop any\n",
       fingerprint_text(schedule), config.turbines_in_service().size(),
       config.hosts_that_are(HostRole::active).size(), schedule.spares.size(), config.plants.size(),
-      config.gateways.size(), config.networks(), schedule.stations.size(), in_ms(timing.cycle),
-      in_ms(timing.slot), in_us(timing.network_delay), in_us(timing.turbine_delay),
-      in_us(timing.clock_bound), timing.drift_ppm, std::ceil(in_us(least_clock_bound(timing))),
-      timing.horizon_cycles, in_ms(timing.ride_through),
-      config.hosts[0].zone.empty() ? "host" : "zone", stats.worst_pair, stats.sharing_pairs,
-      stats.host_pairs);
+      config.gateways.size(), config.networks(), schedule.stations.size(), schedule.groups().size(),
+      config.turbines_per_controller, in_ms(timing.cycle), in_ms(timing.slot),
+      in_us(timing.network_delay), in_us(timing.turbine_delay), in_us(timing.clock_bound),
+      timing.drift_ppm, std::ceil(in_us(least_clock_bound(timing))), timing.horizon_cycles,
+      in_ms(timing.ride_through), config.hosts[0].zone.empty() ? "host" : "zone", stats.worst_pair,
+      stats.sharing_pairs, stats.host_pairs);
 }
 
 std::string slots_text(const Timing& timing) {
@@ -55,16 +56,39 @@ std::string slots_text(const Timing& timing) {
 }
 
 std::string hosts_text(const std::vector<HostConfig>& hosts, const PlacementStats& stats) {
-  constexpr std::string_view row = "{:>4}  {:<15} {:<8} {:<7} {:>8} {:>7} {:>17}\n";
-  std::string text = fmt::format(row, "host", "address", "zone", "role", "replicas", "leaders",
-                                 "most in one phase");
+  constexpr std::string_view row = "{:>4}  {:<15} {:<8} {:<7} {:>11} {:>8} {:>7} {:>17}\n";
+  std::string text = fmt::format(row, "host", "address", "zone", "role", "controllers", "replicas",
+                                 "leaders", "most in one phase");
   for (std::size_t index = 0; index < hosts.size(); ++index) {
     const HostConfig& host = hosts[index];
     const HostStats& load = stats.hosts[index];
     text += fmt::format(row, index, host.ports.address, host.zone.empty() ? "-" : host.zone,
-                        name_of(host.role), load.replicas, load.leaders, load.most_in_one_phase);
+                        name_of(host.role), load.controllers, load.replicas, load.leaders,
+                        load.most_in_one_phase);
   }
   return text;
+}
+
+// The most that any machine of each kind needs, and any station. An array may have no gateway.
+std::vector<std::pair<std::string, double>> highest_rates(const Schedule& schedule) {
+  const LinkRates rates = link_rates_of(schedule);
+  const auto highest = [&](const auto& machines) {
+    double rate = 0;
+    for (const auto& machine : machines) rate = std::max(rate, rates.of(machine.ports));
+    return rate;
+  };
+  return {{"host", highest(schedule.config.hosts)},
+          {"plant", highest(schedule.config.plants)},
+          {"station", std::ranges::max(rates.stations)},
+          {"gateway", highest(schedule.config.gateways)}};
+}
+
+std::string rates_text(const Schedule& schedule) {
+  std::vector<std::string> rates;
+  for (const auto& [kind, rate] : highest_rates(schedule)) {
+    rates.push_back(fmt::format("{} {:.1f}", kind, rate));
+  }
+  return fmt::format("  Mbit/s that a link needs: {}\n", fmt::join(rates, ", "));
 }
 
 OrderedJson slots_json(const Timing& timing) {
@@ -89,6 +113,7 @@ OrderedJson hosts_json(const std::vector<HostConfig>& hosts, const PlacementStat
                     {"second_address", hosts[index].ports.second_address},
                     {"zone", hosts[index].zone},
                     {"role", name_of(hosts[index].role)},
+                    {"controllers", stats.hosts[index].controllers},
                     {"replicas", stats.hosts[index].replicas},
                     {"leaders", stats.hosts[index].leaders},
                     {"most_in_one_phase", stats.hosts[index].most_in_one_phase}});
@@ -172,7 +197,7 @@ std::string describe_stage(const Schedule& schedule) {
 
 std::string describe(const Schedule& schedule) {
   const PlacementStats stats = placement_stats_of(schedule);
-  return fmt::format("{}{}\n{}\n{}", summary_text(schedule, stats),
+  return fmt::format("{}{}{}\n{}\n{}", summary_text(schedule, stats), rates_text(schedule),
                      schedule.config.stage_in_progress ? "\n" + describe_stage(schedule) : "",
                      slots_text(schedule.config.timing), hosts_text(schedule.config.hosts, stats));
 }
@@ -191,15 +216,18 @@ std::string describe_in_json(const Schedule& schedule) {
                    {"ride_through_ms", in_ms(timing.ride_through)},
                    {"networks", schedule.config.networks()},
                    {"turbines_per_station", schedule.config.turbines_per_station},
+                   {"turbines_per_controller", schedule.config.turbines_per_controller},
                    {"worst_pair", stats.worst_pair},
                    {"sharing_pairs", stats.sharing_pairs},
                    {"slots", slots_json(timing)},
                    {"hosts", hosts_json(schedule.config.hosts, stats)},
                    {"gateways", OrderedJson::array()}};
+  for (const auto& [kind, rate] : highest_rates(schedule)) json["needed_mbit_s"][kind] = rate;
   for (const Address gateway : schedule.gateways) json["gateways"].push_back(to_string(gateway));
   for (const TurbineId turbine : schedule.config.turbines_in_service()) {
     json["units"].push_back(unit_json(schedule.units[turbine], turbine));
     json["units"].back()["station"] = schedule.station_of(turbine);
+    json["units"].back()["group"] = schedule.units[turbine].group.first;
   }
   return json.dump() + '\n';
 }

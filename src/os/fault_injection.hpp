@@ -16,7 +16,7 @@
 
 #include "core/base/bounded.hpp"
 #include "core/base/random.hpp"
-#include "core/wire/endpoint.hpp"
+#include "core/wire/datagram.hpp"
 #include "os/shared_memory.hpp"
 #include "os/sockets.hpp"
 #include "plant/simulated_turbine.hpp"
@@ -103,6 +103,9 @@ enum class DiskFault : std::uint8_t { none, full, failing };
 // How a replica abuses its lane.
 enum class Babbling : std::uint8_t { none, floods, spins, scribbles };
 
+// What a controller does whenever it uses one of its replicas.
+enum class UnitBug : std::uint8_t { none, breaks_invariant, crashes, hangs };
+
 // The faults that a drill has set for one node, and what the node reports back.
 struct alignas(64) FaultControls {
   // A node applies these at its next wake after `changes` has been incremented.
@@ -110,7 +113,8 @@ struct alignas(64) FaultControls {
   std::atomic<Duration> clock_stepped;  // the sum of all steps so far
   std::atomic<bool> drift_forced;       // if false, `drift_ppm` is ignored
   std::atomic<double> drift_ppm;
-  std::atomic<std::uint32_t> flips;  // each increment makes a replica flip `flipped_bit`
+  std::atomic<std::uint32_t> flips;  // each increment makes a controller flip `flipped_bit`
+  std::atomic<TurbineId> flipped_unit;
   std::atomic<std::uint32_t> flipped_bit;
   std::atomic<bool> flips_anywhere;
 
@@ -121,8 +125,10 @@ struct alignas(64) FaultControls {
   std::atomic<bool> next_build;
 
   // These take effect at once.
-  std::atomic<SensorFault> sensor_fault;
+  std::array<std::atomic<SensorFault>, limits::units_per_group> sensor_faults;  // as `units_led`
   std::atomic<Babbling> babbling;
+  std::atomic<UnitBug> bug;
+  std::atomic<TurbineId> unit_with_bug;
   std::atomic<DiskFault> disk_fault;
   std::atomic<Duration> disk_delay;  // added to each sync
   // A replica that finds this set clears it, and stops itself with SIGSTOP between sealing its next
@@ -133,11 +139,14 @@ struct alignas(64) FaultControls {
   Address forger;
   Random link_random{0};
 
-  // Written by a replica. They go stale while it is dead or paused.
-  std::atomic<bool> leading;
-  std::atomic<Cycle> assigned_since;  // of the last Assignment to this instance's host
+  // Written by a controller. They go stale while it is dead or paused.
+  std::atomic<bool> leading;             // more than half of its units
+  std::atomic<std::uint64_t> units_led;  // bit n is for the group's first unit plus n
+  std::atomic<Cycle> assigned_since;     // of the last Assignment to this host, in any unit
   std::atomic<TrueTime> stopped_itself_at;
-  std::atomic<std::int64_t> unsynced_offset;  // of a write not yet synced, plus one; else zero
+  // The slots of its store that have been written and not yet synced, and the size of each.
+  std::array<std::atomic<bool>, 2 * limits::units_per_group> unsynced_slots;
+  std::atomic<std::size_t> slot_bytes;
 };
 
 class LabMemory {
@@ -154,6 +163,10 @@ class LabMemory {
   // Each impairment is written once, before any route refers to it.
   [[nodiscard]] Impairment& impairment(std::size_t number) const;
 
+  // From now on, whatever has a route also queues for its two machines' links. A machine is one
+  // port or, if that is zero, all the ports of an address. Call this at most once.
+  void limit_rates(double mbit_s, std::vector<Address> machines) const;
+
   // Sends the datagram as its route says.
   void send(const UdpSocket& socket, Instance from, LinkRoute route, Address to,
             Bytes datagram) const;
@@ -165,6 +178,8 @@ class LabMemory {
   using RouteNumbers = std::array<std::atomic<std::uint16_t>, most_networks>;
 
   void find_parts();
+  [[nodiscard]] std::optional<Duration> queue(const UdpSocket& from, Address to,
+                                              std::size_t bytes) const;
   [[nodiscard]] LabHeader& header() const;
   [[nodiscard]] std::size_t index_of(Instance node) const;
 

@@ -45,7 +45,7 @@ TrueTime Lane::take_turn() {
   const auto awaits_save = [](const auto& each) { return each && each->awaits_save; };
   if (std::ranges::any_of(replicas_, awaits_save)) due = std::min(due, now + 2 * timing_.slot);
   const LocalTime until = schedule_.plan_sleep(now, due);
-  if (until > now) host_.post(port_number_, 0, LaneSchedule::Rank::none, {});
+  if (until > now) post_first_group_due_at(until);
   // A backlog of a few slots comes from a crowded phase, and is no fault of the core.
   const LocalTime deadline = std::min(until, due + timing_.cycle / 2);
   status_.deadline.due.store(true_time(deadline), std::memory_order_relaxed);
@@ -77,7 +77,7 @@ void Lane::adopt_members(TrueTime now) {
     if (place_of(member.replica) < replicas_.size()) continue;
     *std::ranges::find_if(replicas_, std::logical_not{}) =
         CarriedReplica{member.replica, LaneEnd{*member.mailbox}, now};
-    schedule_.add(place_of(member.replica), member.replica.unit, machine_time(now));
+    schedule_.add(place_of(member.replica), member.replica.unit, machine_time(now), member.units);
   }
 }
 
@@ -104,8 +104,9 @@ bool Lane::wake_batch(TrueTime now) {
   // The guardian must not take the time that a batch needs for a stall of its core.
   constexpr Duration usual_wake = 50us;
   if (!batch.empty()) {
-    std::atomic<TrueTime>& deadline = status_.deadline.due;
-    deadline.store(deadline.load() + usual_wake * std::ssize(batch), std::memory_order_relaxed);
+    TrueTime due = status_.deadline.due;
+    for (const auto& each : batch) due += usual_wake * schedule_.weight_of(each.place);
+    status_.deadline.due.store(due, std::memory_order_relaxed);
   }
   for (const auto [place, since] : batch) {
     auto& replica = replicas_.at(place);
@@ -115,6 +116,13 @@ bool Lane::wake_batch(TrueTime now) {
                            port_.links().take_counts(replica->id), schedule_.load()});
   }
   return !batch.empty() || holds_back;
+}
+
+void Lane::post_first_group_due_at(LocalTime until) {
+  auto rank = schedule_.first_group_due_by(until);
+  if (rank != LaneSchedule::Rank::none && priority_of(0) == 0) rank = LaneSchedule::Rank::none;
+  host_.post(port_number_, ::sched_getcpu(), rank, true_time(until + timing_.cycle / 2),
+             true_time(until));
 }
 
 void Lane::prefetch() const {

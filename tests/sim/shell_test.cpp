@@ -32,7 +32,6 @@ class Sleeper final : public SimulatedProcess {
   }
   std::optional<Datagram> transmit(LocalTime /*now*/) override { return std::nullopt; }
   void record_log_entries() override {}
-  [[nodiscard]] const ArrayClock* clock() const override { return nullptr; }
   [[nodiscard]] const Traffic* traffic() const override { return nullptr; }
 };
 
@@ -50,8 +49,7 @@ class Shell : public testing::Test {
 
   Scenario scenario = scenario_with("");
   Schedule schedule = plan(array_config(scenario));
-  Trace trace;
-  Environment env{scenario, schedule, [](const Entry& /*unheeded*/) {}, trace, Random{1}};
+  Environment env{scenario, schedule, [](const Entry& /*unheeded*/) {}, {}, Random{1}};
 };
 
 TEST_F(Shell, ANodeThatKeepsAskingToWakeInThePastIsReported) {
@@ -68,6 +66,7 @@ TEST_F(Shell, ADatagramWakesNoOtherNode) {
 }
 
 TEST_F(Shell, RefusesToTraceATurbineThatTheRunLacks) {
+  Trace trace;
   trace.unit = scenario.array.turbines;
   EXPECT_THROW(simulate(scenario, trace), InputError);
 }

@@ -14,6 +14,25 @@ std::vector<NodeId> Schedule::replicas_on(HostId host) const {
   return replicas;
 }
 
+std::vector<Group> Schedule::groups() const {
+  std::vector<Group> all;
+  for (const TurbineId turbine : config.turbines_in_service()) {
+    if (all.empty() || all.back() != units[turbine].group) all.push_back(units[turbine].group);
+  }
+  return all;
+}
+
+std::vector<NodeId> Schedule::controllers_on(HostId host) const {
+  std::vector<NodeId> controllers;
+  for (const Group& group : groups()) {
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      if (units[group.first].replicas[index].host == host)
+        controllers.push_back({group.first, index});
+    }
+  }
+  return controllers;
+}
+
 Instance Schedule::initial_instance(NodeId node) const {
   if (!node.is_replica()) return planned(node);
   const ReplicaPlan& replica = units[node.unit].replicas[node.index];
@@ -31,7 +50,7 @@ Bounded<Instance, limits::hosts_per_replica> Schedule::instances_of(NodeId node)
 }
 
 std::uint16_t Schedule::station_of(TurbineId turbine) const {
-  const auto next = std::ranges::upper_bound(stations, turbine, {}, &Station::first);
+  const auto next = std::ranges::upper_bound(stations, turbine, {}, &StationPlan::first);
   return static_cast<std::uint16_t>(next - stations.begin() - 1);
 }
 
@@ -60,7 +79,7 @@ Address Schedule::address_of(Instance instance) const {
   }
   const auto spare = std::ranges::find(spares, host, &Location::host);
   ensure(spare != spares.end(), "a node has no instance on that host");
-  const std::size_t port_offset = node.is_monitor() ? 0 : 1 + node.unit / replicas_per_lane;
+  const std::size_t port_offset = node.is_monitor() ? 0 : 1 + units[node.unit].spare_lane;
   return {spare->address.ip, static_cast<std::uint16_t>(spare->address.port + port_offset)};
 }
 

@@ -50,6 +50,8 @@ class Instruments {
   // The last proof test that the turbine's disk knows was begun.
   void set_last_test(TestNumber number) { last_test_ = number; }
   [[nodiscard]] TestNumber last_test() const { return last_test_; }
+  void set_turned_for_test(bool is_turned) { is_turned_for_test_ = is_turned; }
+  [[nodiscard]] bool is_turned_for_test() const { return is_turned_for_test_; }
   void excuse(std::optional<std::uint8_t> channel) { monitor_.excuse(channel); }
 
   // These five are as of the last `read`.
@@ -73,6 +75,7 @@ class Instruments {
   std::optional<SensorAlarm> alarm_;
   StopReason warning_;
   bool is_tested_ = true;
+  bool is_turned_for_test_ = false;
   TestNumber last_test_;
   ProofReadings proof_readings_;
   std::uint32_t faults_ = 0;

@@ -25,11 +25,16 @@ class LaneKeeper {
       : guardian_(own_cores, timing, keep_moves, relief_cores),
         hangs_(own_cores, std::move(kill_as_hung)) {}
 
-  // Call once for each replica. The windows refer to the memory that `descriptor` names.
-  ReplicaWindows add(Instance replica, Address lane, const CorePlan& cores);
+  // Call once for each controller. The windows refer to the memory that `descriptor` names.
+  ReplicaWindows add(Instance replica, std::size_t units, Address lane, const CorePlan& cores);
 
   // Where the monitor of a replica or of a communication controller is to put its pid.
   SharedPid& pid_of(Instance process) { return pids_[process]; }
+
+  // Of a controller that has been added.
+  [[nodiscard]] os::Mailbox& mailbox_at(os::MemoryWindow window) const {
+    return *mailboxes_.at(window.offset);
+  }
 
   void finish() {
     guardian_.finish();
@@ -47,6 +52,7 @@ class LaneKeeper {
   std::size_t used_bytes_ = 0;
   std::deque<os::Mapping> mappings_;
   std::map<Address, os::MemoryWindow> statuses_;
+  std::map<std::size_t, os::Mailbox*> mailboxes_;  // by offset
   std::map<Instance, SharedPid> pids_;
   LaneGuardian guardian_;
   HangWatch hangs_;
