@@ -430,10 +430,10 @@ Sample TurbineNode<Object>::open(Cycle cycle, const Moment& moment) {
     const std::optional<LocalTime>& arrived = last_frame_[index];
     sample.feedback.hears[index] = arrived && abs(now - *arrived) <= 2 * timing.cycle;
   }
-  log_.emplace_back(SampleRecord{cycle, sample.sensors, sample.feedback.latch.since, late, on_time,
-                                 sample.feedback.durable, sample.feedback.latch.cause,
-                                 actuator_.locks(), samples_.last_voters(),
-                                 sample.feedback.latch.is_harmless, object_.instruments().is_turned_for_test()});
+  log_.emplace_back(SampleRecord{
+      cycle, sample.sensors, sample.feedback.latch.since, late, on_time, sample.feedback.durable,
+      sample.feedback.latch.cause, actuator_.locks(), samples_.last_voters(),
+      sample.feedback.latch.is_harmless, object_.instruments().is_turned_for_test()});
   log_measurements(cycle);
   // The drives already have this cycle's demand, so only the next sample may show the stop.
   actuator_.check_sensors(object_.instruments().alarm(), cycle, log_);

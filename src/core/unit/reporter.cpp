@@ -74,7 +74,7 @@ static void post_signals(const Recipients& to, const SignalReport& report, Outbo
 }
 
 void post_report(const Recipients& to, const Report& report, Outbox& outbox) {
-  constexpr std::size_t entries_that_fit = 7;
+  constexpr std::size_t entries_that_fit = 6;
   constexpr std::size_t other_entries = decltype(report.recorded)::capacity - entries_that_fit;
   static_assert(max_encoded_bytes<Report>() - other_entries * max_encoded_bytes<BlackBoxEntry>() <=
                 message_bytes);
