@@ -30,7 +30,8 @@ bool may_be_harmless(const StopEpisode& stop) {
 bool was_ordered(const UnitRun& run, std::span<const GenerationLog> generations, Cycle stop,
                  Cycle released) {
   const auto names_it = [&](const Requested& request) {
-    return request.change.release_stop == stop || request.change.release_stop == Cycle{};
+    const std::optional<Cycle> named = request.change.release_stop;
+    return request.outcome != RequestOutcome::refused && (named == stop || named == Cycle{});
   };
   return is_restarted(generations, stop, released) &&
          std::ranges::any_of(run.evidence.requests, names_it);

@@ -100,8 +100,8 @@ void check_releases_were_ordered(const AnalyzedRun& run, Findings& findings) {
              (named == stop.latch.since || named == Cycle{});
     };
     findings.expect(std::ranges::any_of(run.evidence.requests, restarts), p3, *stop.released,
-                    "the stop of cycle {} was lifted by a restart that nobody had ordered",
-                    stop.latch.since.value);
+                    "the stop of cycle {} was lifted by a restart that nobody had ordered, and {}",
+                    stop.latch.since.value, stop.objection);
   }
 }
 
