@@ -91,11 +91,12 @@ class AGroup : public testing::Test, protected WatchedGroup {
  protected:
   AGroup() : WatchedGroup(running_group()) {}
 
-  void start_again() { static_cast<WatchedGroup&>(*this) = running_group(); }
+  WatchedGroup& group() { return *this; }
+  void start_again() { group() = running_group(); }
 
-  void run_until_saving(ReplicaIndex index, bool wanted) {
-    for (int ms = 0; ms < 200 && rig.is_saving(index) != wanted; ++ms) run(1ms);
-    ASSERT_EQ(rig.is_saving(index), wanted);
+  void run_until_saving(ReplicaIndex index) {
+    for (int ms = 0; ms < 200 && !rig.is_saving(index); ++ms) run(1ms);
+    ASSERT_TRUE(rig.is_saving(index));
   }
 
   Incarnation incarnation(ReplicaIndex index, TurbineId unit) {
@@ -139,8 +140,8 @@ class AGroup : public testing::Test, protected WatchedGroup {
 TEST_F(AGroup, GivesEachUnitItsOwnOrdersAndSavesThemWithOneSync) {
   rig.slow_disk(0, 30ms);
   for (TurbineId unit = 0; unit < units; ++unit) order(unit, 100'000 + unit);
-  run_until_saving(0, true);
-  run_until_saving(0, false);
+  run_until_saving(0);
+  run(45ms);
   for (TurbineId unit = 0; unit < units; ++unit) {
     EXPECT_EQ(limit_on_disk(0, unit), 100'000 + unit);
     expect_undisturbed(unit);
@@ -166,7 +167,7 @@ TEST_F(AGroup, AnswersForNoUnitOfASaveThatIsStillUnderWayOrHasFailed) {
 TEST_F(AGroup, SavesAnOrderThatComesDuringAnotherUnitsSaveOnlyAfterThat) {
   rig.slow_disk(0, 100ms);
   order(0, 100'000);
-  run_until_saving(0, true);
+  run_until_saving(0);
   order(victim, 200'000);
   for (int ms = 0; ms < 400; ++ms) {
     run(1ms);
@@ -209,7 +210,7 @@ TEST_F(AGroup, BuildsAReplicaAnewWithAllThatItsDiskHasOrIsAboutToHave) {
     start_again();
     rig.slow_disk(1, 50ms);
     order(victim, 123'000);
-    run_until_saving(1, true);
+    run_until_saving(1);
     if (!is_during_save) run(200ms);
     ASSERT_EQ(limit_on_disk(1, victim) != 123'000, is_during_save);
     flip_a_bit_of_the_victim(1);
@@ -286,9 +287,9 @@ TEST_F(AGroupAfterALeap, HasMovedNoOtherUnit) {
 }
 
 TEST_F(AGroupAfterALeap, KeepsEachUnitsTimeThroughARestartOfTheStation) {
-  const WatchedGroup leapt = *this;
+  const WatchedGroup leapt = group();
   for (const bool keeps_disk : {true, false}) {
-    static_cast<WatchedGroup&>(*this) = leapt;
+    group() = leapt;
     rig.restart(turbine_node_index, keeps_disk);
     run(4s);
     for (TurbineId unit = 0; unit < units; ++unit) {
@@ -299,7 +300,7 @@ TEST_F(AGroupAfterALeap, KeepsEachUnitsTimeThroughARestartOfTheStation) {
 }
 
 TEST_F(AGroupAfterALeap, GoesByTheTurbinesDiskIfEveryReplicaHasLostTheLead) {
-  const WatchedGroup leapt = *this;
+  const WatchedGroup leapt = group();
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     rig.disk(index, victim).reset();
     rig.restart(index, true);
@@ -409,9 +410,9 @@ TEST_F(AGroupAfterAMove, SavesEachOrderOnTheHostThatHasItsUnitsSeat) {
 }
 
 TEST_F(AGroupAfterAMove, MissesNoCycleWhenAnyOneHostDies) {
-  const WatchedGroup moved = *this;
+  const WatchedGroup moved = group();
   for (const int dead : {0, 1, 2, int{Rig::candidate}}) {
-    static_cast<WatchedGroup&>(*this) = moved;
+    group() = moved;
     rig.stall(static_cast<ReplicaIndex>(dead), 1h);
     run(1s);
     for (const SampleFrame& sampled : samples) {
