@@ -86,7 +86,7 @@ struct SavedTurbine {
 // The room in each slot of a plant's store. It includes slack, so that a new format can add fields
 // without moving the slots.
 constexpr std::size_t plant_store_bytes(std::size_t turbines) {
-  constexpr std::size_t bytes_per_turbine = 160;
+  constexpr std::size_t bytes_per_turbine = 192;
   static_assert(max_encoded_bytes<SavedTurbine>() <= bytes_per_turbine);
   return sizeof(std::size_t) + turbines * bytes_per_turbine;
 }
