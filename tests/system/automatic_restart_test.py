@@ -24,7 +24,8 @@ def watch(site: RealSite) -> dict[str, Any]:
 
 
 def restart_by_hand(site: RealSite, cause: str) -> None:
-    HISTORY.requests.append(Request("restart", {}, watch(site)["cycle"], 0, [Answer("saved", 0, 0, 0)]))
+    saved = Answer("saved", 0, 0, 0)
+    HISTORY.requests.append(Request("restart", {}, watch(site)["cycle"], 0, [saved]))
     site.wait_for_service(0, restarting=cause)
 
 

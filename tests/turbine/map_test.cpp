@@ -80,6 +80,8 @@ TEST(TurbineMap, RefusesABadClassOrThresholdWithItsLine) {
       {oil + "warn_above = 20\ntrip_below = 30", "must be below `warn_above`"},
       {"\n[[input]]\nname = 'pitch'\nclass = 'warn'", "cannot run without pitch"},
       {"\n[[input]]\nname = 'flow'\nstop_below = -1", "must lie inside the range of flow"},
+      {"\n[[input]]\nname = 'pitch'\ntrip_above = 80", "could then never start"},
+      {"\ntrip_below = 0.2", "could then never start"},
       {"\nstop_above = 1.3", "never restarts by itself"}};
   for (const auto& [keys, complaint] : cases) {
     const std::string text = library + keys;

@@ -31,6 +31,16 @@ std::int32_t read_counts(TomlTable& section, const InputSignal& input, const std
   return input.to_counts(value);
 }
 
+// No restart could end a stop for such a threshold.
+bool is_breached_when_parked(const InputSignal& input, const Threshold& threshold) {
+  const auto* standard = std::ranges::find(standard_inputs, input.name, &KnownSignal::name);
+  const auto index = standard - standard_inputs.data();
+  if (index == standard_input::flow || index == standard_input::count) return false;
+  const double parked =
+      index == standard_input::pitch ? Ratings::feathered_deg * standard->counts_per_unit : 0;
+  return threshold.is_upper ? parked > threshold.counts : parked < threshold.counts;
+}
+
 // `earlier` is of the same class or a milder one.
 void require_order(const TomlTable& section, const Threshold& earlier, const Threshold& next) {
   const bool is_beyond =
@@ -66,6 +76,11 @@ void read_thresholds(TomlTable& section, InputSignal& input) {
                        "must be a trip or a warning: a rotor's speed never restarts by itself");
       }
       threshold.counts = read_counts(section, input, key);
+      if (stop_class != StopClass::warn && is_breached_when_parked(input, threshold)) {
+        section.refuse(key,
+                       "is breached by a parked turbine, which could then never start: move "
+                       "it, or make it a warning");
+      }
       for (const Threshold& earlier : input.thresholds) require_order(section, earlier, threshold);
       input.thresholds.push_back(threshold);
     }
