@@ -38,7 +38,8 @@ void check_real_blades(const AnalyzedRun& run, Findings& findings) {
   for (const SampleRecord& sample : run.evidence.samples) {
     const bool is_locked = !sample.locks.held.empty();
     const bool is_good = !sample.sensors.is_suspect(standard_input::pitch);
-    if (!is_good || (!is_locked && sample.latched_stop == Cycle{})) {
+    const bool is_stopped = sample.latched_stop != Cycle{} && !sample.is_turned_for_test;
+    if (!is_good || (!is_locked && !is_stopped)) {
       first = nullptr;
     } else if (first == nullptr) {
       first = &sample;
