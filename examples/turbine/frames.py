@@ -26,7 +26,7 @@ Header = namedtuple(
 ROW_PREFIX = struct.Struct("<HH")  # the unit, and the size of the rest of the row
 ROW_HEAD = "BQq?Q3HB"  # from the format to the kind of message
 
-LONGEST_NOTE_BYTES = 640
+LONGEST_NOTE_BYTES = 636
 MOST_LOCKS = 6
 NONE_SUSPECT = 0
 NO_MEASUREMENTS = b"\0\0"

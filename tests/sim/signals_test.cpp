@@ -83,7 +83,9 @@ TEST(ManySignals, KeepEveryPromiseUnderTheCampaignsFaults) {
 }
 
 TEST(ExportedSignals, HaveNamesAndUnitsAndSayWhichWereNotGood) {
-  SignalRows rows{{{{"oil", "degC", 10}}, {{"pump", "%", 100}, {"fan", "", 1}}}};
+  RunInfo info;
+  info.signals = {{{"oil", "degC", 10}}, {{"pump", "%", 100}, {"fan", "", 1}}};
+  SignalRows rows{info};
   EXPECT_THAT(rows.header(), HasSubstr(",power (W),oil (degC),pitch_demand (deg),torque_demand "
                                        "(Nm),brake,pump (%),fan,not_good,oldest_ms"));
   PackedMeasurements inputs;

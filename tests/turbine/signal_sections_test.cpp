@@ -25,14 +25,15 @@ SignalCatalog catalog_in(std::string_view text) {
   return read_catalog(root);
 }
 
-TEST(ASitesSignals, SurviveItsConfigAndChangeOnlyWithAStopOfTheArray) {
+TEST(ASitesSignals, SurviveItsConfigAndChangeTheTypeOfItsTurbines) {
   const ArrayConfig plain = loopback_config(2, 3);
   ArrayConfig with = plain;
-  with.signals = catalog_in(declared);
-  EXPECT_EQ(with.signals.inputs.at(1).unit, "deg");
-  EXPECT_EQ(parse_config(to_toml(SiteConfig{with})).array.signals, with.signals);
-  EXPECT_NE(plan(with).timing_fingerprint, plan(plain).timing_fingerprint);
-  EXPECT_THROW(require_successor(plain, with), InputError);
+  with.types.own().signals = catalog_in(declared);
+  EXPECT_EQ(with.types.own().signals.inputs.at(1).unit, "deg");
+  EXPECT_EQ(parse_config(to_toml(SiteConfig{with})).array.types.own().signals,
+            with.types.own().signals);
+  EXPECT_NE(with.types.own().tag(), plain.types.own().tag());
+  EXPECT_EQ(retyped(plain.types, with.types, {0, 1}).size(), 2);
 }
 
 TEST(ASitesSignals, MustBeThoseOfTheMap) {

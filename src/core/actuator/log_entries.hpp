@@ -20,6 +20,7 @@ struct SampleRecord {
   StopCause stop_cause = StopCause::none;
   LockSet locks;                                // that the actuator enforces
   std::array<bool, replicas_per_unit> voted{};  // in the cycle of the sample before
+  TypeTag type{};
   bool is_stop_harmless = false;
   bool is_turned_for_test = false;  // in spite of its stop
 

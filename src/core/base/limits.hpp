@@ -30,7 +30,7 @@ inline constexpr std::size_t links = 1 + 2 * hosts_per_replica + distant_peers +
 // A turbine keeps at least this many entries, and enough for twice its ride-through.
 inline constexpr std::int64_t log_entries = 256;
 // With this, a sample still has room for 64 signals.
-inline constexpr std::uint16_t note_bytes = 640;
+inline constexpr std::uint16_t note_bytes = 636;
 
 // The quotas of a replica that is behind. They bound the work of a cycle, whatever has failed.
 inline constexpr std::int64_t steps_per_wake = 32;

@@ -24,12 +24,14 @@ Incarnation incarnation_of(Incarnation process, TurbineId unit, std::uint64_t li
   return Incarnation{of_life + 2 * std::uint64_t{unit}};
 }
 
-UnitLinks::UnitLinks(NodeId self, TurbineId unit, Incarnation process, std::span<const Peer> peers)
+UnitLinks::UnitLinks(NodeId self, TurbineId unit, Incarnation process, std::span<const Peer> peers,
+                     std::uint64_t life)
     : self_(self),
       unit_(unit),
       group_{unit},
       process_(process),
-      incarnation_(incarnation_of(process, unit, 0)) {
+      life_(life),
+      incarnation_(incarnation_of(process, unit, life)) {
   if (self.is_in_unit()) partners_.reserve(2 * limits::links);
   relink(peers);
 }

@@ -277,20 +277,6 @@ void plan_stations_and_units(Schedule& schedule) {
   schedule.units = units_of(plans);
 }
 
-// Disks hold this hash. The last two ratings count only if they are not the defaults, so that a
-// config from before they existed keeps its fingerprint.
-Hash fingerprint_of(const Ratings& ratings) {
-  struct FirstRatings {
-    std::array<std::int32_t, 3> limits;
-    std::array<double, 5> machine;
-  };
-  const auto& [power, speed, lowest, torque, rate, gear, radius, inertia, bandwidth, efficiency] =
-      ratings;
-  if (bandwidth != reference_model.pitch_bandwidth_hz || efficiency != reference_model.efficiency)
-    return hash_of(ratings);
-  return hash_of(FirstRatings{{power, speed, lowest}, {torque, rate, gear, radius, inertia}});
-}
-
 // No node acts on the turbines' delay. It is left out, so that a config from before there was one
 // keeps its fingerprint.
 Hash timing_fingerprint_of(const ArrayConfig& config) {
@@ -306,9 +292,8 @@ Hash timing_fingerprint_of(const ArrayConfig& config) {
   const auto& [cycle, slot, bound, delay, _, drift_ppm, horizon, ride_through, restart] =
       config.timing;
   const AgreedTiming agreed{cycle, slot, bound, delay, drift_ppm, horizon, ride_through};
-  Hash hash = hash_of(std::array{hash_of(agreed), fingerprint_of(config.ratings)});
+  Hash hash = hash_of(agreed);
   if (restart) hash = hash_of(std::array{hash, hash_of(*restart)});
-  if (!config.signals.empty()) hash = hash_of(std::array{hash, config.signals.fingerprint()});
   // Sizes of one are left out, as in the turbine files of earlier releases.
   for (const TurbineId size : {config.turbines_per_station, config.turbines_per_controller}) {
     if (size != 1) hash = hash_of(std::array{hash, hash_of(size)});

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "core/base/errors.hpp"
-#include "core/base/hash.hpp"
 #include "core/schedule/placement.hpp"
 
 namespace tidal {
@@ -133,11 +132,10 @@ void require_successor(const ArrayConfig& now, const ArrayConfig& next) {
   }
   require_same_groups(now, next);
   if (!keeps_placement(now, next) || next.timing != now.timing ||
-      hash_of(next.ratings) != hash_of(now.ratings) || next.signals != now.signals ||
       next.turbines_per_station != now.turbines_per_station ||
       next.gateways.size() != now.gateways.size()) {
     throw InputError{
-        "the config changes the timing, the ratings, the signals, the stations, the gateways or "
+        "the config changes the timing, the stations, the gateways or "
         "an earlier stage, which takes a stop of the whole array"};
   }
 }

@@ -56,6 +56,12 @@ void Reporter::on_recorded(const SignalValues& values) {
   if (!signals_.recorded.full()) signals_.recorded.push_back(values);
 }
 
+// The signals that came just before that sample would be misread too.
+void Reporter::on_other_type() {
+  has_heard_other_type_ = true;
+  signals_.recorded.clear();
+}
+
 bool Reporter::is_report_due(const Outlook& replica) {
   return staggered_cycle(replica) % limits::report_period_cycles == 0;
 }
@@ -130,6 +136,8 @@ void Reporter::send_reports(const Outlook& replica, const DecidedSummary& decide
       .released = {stop_id_of(persister.state().in_force.released_stop)},
       .asks_for_check = {standing.asks_for_check},
       .last_automatic_restart = persister.state().last_automatic_restart,
+      .type = replica.topology.type,
+      .hears_other_type = std::exchange(has_heard_other_type_, false),
       .recorded = black_box_entries_};
   post_report(replica.topology.gateways, report, outbox);
   black_box_entries_.clear();

@@ -39,6 +39,7 @@ enum class AlarmKind : std::uint8_t {
   network_failed,
   low_headroom,
   turbine_warning,
+  types_differ,
 };
 
 enum class Priority : std::uint8_t { high, medium, low, last = low };
@@ -142,6 +143,9 @@ inline constexpr auto alarm_traits = std::to_array<AlarmTraits>({
      "with two replicas."},
     {AlarmKind::turbine_warning, "turbine_warning", Subject::turbine, Priority::low, 1s,
      "one of its signals warns", "The turbine's status names the signal. The turbine runs on."},
+    {AlarmKind::types_differ, "types_differ", Subject::turbine, Priority::medium, 10s,
+     "its machines have different types for it",
+     "Give its hosts, its plant and every gateway the same config, and reload them."},
 });
 
 constexpr const AlarmTraits& traits_of(AlarmKind kind) {

@@ -189,6 +189,10 @@ Evaluation AlarmRules::evaluate(const AlarmPoint& point) const {
 Evaluation AlarmRules::on_turbine(AlarmKind kind, TurbineId id) const {
   const TurbineView& turbine = snapshot_.turbines[id];
   if (turbine.state == TurbineState::retired) return Evaluation::normal;
+  if (kind == AlarmKind::types_differ) {
+    if (turbine.types_differ) return Evaluation::abnormal;
+    return is_unheard(snapshot_, id) ? Evaluation::unknown : Evaluation::normal;
+  }
   const bool is_stale = turbine.condition == Condition::stale;
   const bool is_plant_lost = silent_plants_[schedule_.units[id].plant] == Evaluation::abnormal;
   if (kind == AlarmKind::turbine_unheard) {
@@ -362,7 +366,8 @@ void AlarmDebouncer::raise_stops(const Snapshot& snapshot, bool is_catching_up,
   if (is_catching_up) return;
   const ClockReadings& now = snapshot.clocks;
   const auto raise = [&](const AlarmPoint& point, Cycle cycle, const Latch& latch) {
-    const std::string reason = describe(latch.reason, schedule_.config.signals);
+    const std::string reason =
+        describe(latch.reason, schedule_.config.types.of(point.subject).signals);
     const bool is_recent =
         cycle <= now.cycle && now.cycle - cycle <= longest_backdating / now.cycle_length;
     events.push_back(

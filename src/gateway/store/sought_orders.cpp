@@ -63,7 +63,7 @@ void SoughtOrders::seek(TurbineId turbine, const VersionedSetpoints& values, Sto
     sought_.insert({turbine, {"run", false, seen, cycle_of(stop, now)}});
   }
   if (values.version.revision == Revision{}) return;
-  const Ratings& rated = array.ratings();
+  const Ratings& rated = array.ratings(turbine);
   seek_below("power_limit_w", values.setpoints.power_limit_w, rated.power_w);
   seek_below("speed_limit_urad_s", values.setpoints.speed_limit_urad_s, rated.speed_urad_s);
   if (values.setpoints.export_share_w &&
@@ -115,7 +115,7 @@ void SoughtOrders::compare(const Json& entry, std::int64_t tick) {
     const bool took_effect = place.generation || (is_saved(entry) && !entry.contains("revisions"));
     for (auto it = first; it != end; ++it) {
       SoughtValue& sought = it->second;
-      const Json value = value_after(entry, sought.field);
+      const Json value = value_at(entry.value("after", Json{}), sought.field.c_str(), position);
       if (sought.field == "run" && may_have_stopped(entry)) {
         compare_stop(entry, position, place, sought);
       } else if (value == sought.value) {

@@ -175,13 +175,13 @@ void pin_libraries(const FileContents& libraries, PinnedMaps& pinned) {
         error.what());
   }
   pinned.files.merge(paths);
-  pinned.copies = copies;
+  pinned.copies.push_back(copies);
 }
 
 }  // namespace
 
 PinnedMaps pin_maps(const fs::path& folder, std::span<const TurbineId> turbines,
-                    const Ratings& ratings, const SignalCatalog& signals) {
+                    const TurbineTypes& types) {
   PinnedMaps pinned;
   for (PlantMaps unread; const TurbineId turbine : turbines) {
     const fs::path file = map_file_in(folder, turbine);
@@ -196,18 +196,26 @@ PinnedMaps pin_maps(const fs::path& folder, std::span<const TurbineId> turbines,
     read_libraries_in(absolute(folder) / maps_folder_name, libraries);
   }
   if (!libraries.empty()) pin_libraries(libraries, pinned);
-  pinned.are_sound =
-      !read_pinned_maps(pinned.files, folder, turbines, ratings, signals).sound.empty();
+  pinned.are_sound = !read_pinned_maps(pinned.files, folder, turbines, types).sound.empty();
   return pinned;
 }
 
+void pin_again(PinnedMaps& pinned, const fs::path& folder, std::span<const TurbineId> turbines,
+               const TurbineTypes& types) {
+  if (turbines.empty()) return;
+  PinnedMaps fresh = pin_maps(folder, turbines, types);
+  for (const TurbineId turbine : turbines) pinned.files.erase(map_file_in(folder, turbine));
+  pinned.files.merge(fresh.files);
+  std::ranges::copy(fresh.copies, std::back_inserter(pinned.copies));
+}
+
 PlantMaps read_pinned_maps(const PinnedFiles& files, const fs::path& folder,
-                           std::span<const TurbineId> turbines, const Ratings& ratings,
-                           const SignalCatalog& signals) {
+                           std::span<const TurbineId> turbines, const TurbineTypes& types) {
   PlantMaps maps = parse_maps(files, folder, turbines);
   for (const auto& one : maps.sound) {
     refuse_on_error(maps, one.first, [&] {
-      require_fit(one.second, ratings, signals);
+      const TurbineType& type = types.of(one.first);
+      require_fit(one.second, type.ratings, type.signals);
       require_pinned_library(files, one.second);
       for (const auto& other : maps.sound) {
         if (other.first != one.first) require_separate_devices(one.second, other.second);
