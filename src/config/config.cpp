@@ -50,6 +50,20 @@ Timing read_timing(TomlTable table) {
   return timing;
 }
 
+RestartRules read_restart(TomlTable table) {
+  const auto wait = [&](std::string_view key, Duration least, Duration fallback) {
+    const double most_s = in_s(RestartRules::longest_wait);
+    return 1ms * std::llround(1'000 * table.number(key, in_s(least), most_s, in_s(fallback)));
+  };
+  RestartRules policy;
+  policy.after = wait("after_s", RestartRules::shortest_wait, policy.after);
+  policy.stagger = wait("stagger_s", 0s, policy.after);
+  policy.per_day =
+      static_cast<int>(table.integer("per_day", 1, RestartRules::most_per_day, policy.per_day));
+  table.refuse_other_keys();
+  return policy;
+}
+
 std::string read_address(TomlTable& table, std::string_view key,
                          std::optional<std::string_view> fallback = {}) {
   std::string address = boost::trim_copy(table.text(key, fallback));
@@ -218,6 +232,12 @@ toml::table as_table(const Timing& timing) {
   return table;
 }
 
+toml::table as_table(const RestartRules& policy) {
+  toml::table table{{"after_s", in_s(policy.after)}, {"per_day", policy.per_day}};
+  if (policy.stagger != policy.after) table.insert("stagger_s", in_s(policy.stagger));
+  return table;
+}
+
 toml::table as_table(const SiteFiles& files) {
   toml::table table{{"keyring", files.keyring.string()},
                     {"gateway_token", files.gateway_token.string()},
@@ -320,6 +340,7 @@ SiteConfig parse_config(std::string_view text, const std::filesystem::path& file
   }
   if (root.has("link_mbit_s")) array.link_mbit_s = root.number("link_mbit_s", 0.1, 1e6);
   array.timing = read_timing(root.table("timing"));
+  if (root.has("restart")) array.timing.restart = read_restart(root.table("restart"));
   array.hosts = read_machines(root, "host", replicas_per_unit, limits::hosts, read_host);
   array.plants = read_machines(root, "plant", 1, array.turbines, read_plant);
   array.gateways = read_machines(root, "gateway", 0, limits::gateways, read_gateway);
@@ -346,6 +367,7 @@ std::string to_toml(const SiteConfig& config) {
   if (config.array.turbines_per_station > 1) {
     root.insert("turbines_per_station", config.array.turbines_per_station);
   }
+  if (const auto& policy = config.array.timing.restart) root.insert("restart", as_table(*policy));
   if (config.array.link_mbit_s) root.insert("link_mbit_s", *config.array.link_mbit_s);
   if (config.names != SiteNames{}) root.insert("names", as_table(config.names));
   insert_machines(root, "host", config.array.hosts);

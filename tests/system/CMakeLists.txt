@@ -140,6 +140,8 @@ script_test(system.ALoadedSiteOfTheLastReleaseIsStoppedMigratedAndRestarted SIDE
 
 script_test(system.RealTurbinesAreDrivenThroughTheirPlcs SIDE_BY_SIDE
             python3 real_turbine_test.py ${tidal})
+script_test(system.AFlappingSensorRestartsItsTurbineThreeTimes SIDE_BY_SIDE
+            python3 automatic_restart_test.py ${tidal})
 script_test(system.NoRealTurbineHoldsUpItsGroup SIDE_BY_SIDE
             python3 real_group_test.py --one-group ${tidal})
 

@@ -21,6 +21,10 @@ struct SampleRecord {
   LockSet locks;                                // that the actuator enforces
   std::array<bool, replicas_per_unit> voted{};  // in the cycle of the sample before
   TypeTag type{};
+  bool is_stop_harmless = false;
+  bool is_turned_for_test = false;  // in spite of its stop
+
+  [[nodiscard]] bool has_tripped() const { return is_trip(stop_cause) && !is_stop_harmless; }
 };
 
 // A sample's measurements follow its record, in as many parts as it takes: a record must be short.

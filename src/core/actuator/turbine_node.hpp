@@ -294,10 +294,12 @@ void TurbineNode<Object>::post(NodeLinks& node) {
 
   if (const SignalValues* signals = samples_.frame().recorded ? black_box_.signals() : nullptr)
     node.post(nodes, unit, head, *signals);
+  const ActuatorFeedback& feedback = sample_->feedback;
+  const bool is_unserved = feedback.empty_cycles > 0 || feedback.latch.recoverable;
   std::array<Bounded<Instance, seats>, 2> up_to_date;  // by whether they are sent it twice
-  for (Seat seat = 0; seat < nodes.size(); ++seat) {
+  for (Seat seat = 0; seat < static_cast<Seat>(nodes.size()); ++seat) {
     const std::span<const Instance> to{&nodes[seat], 1};
-    const Posting posting{.twice = samples_.sends_twice_to(seat)};
+    const Posting posting{.twice = samples_.sends_twice_to(seat), .is_urgent = is_unserved};
     const LinkRoom room = node.room_to(nodes[seat], woke_at_);
     // The sample goes last, since a replica steps as soon as it has that. A budget puts it first.
     while (const std::optional<Backlog> backlog = samples_.next_backlog(seat, room)) {
@@ -427,6 +429,7 @@ Sample TurbineNode<Object>::open(Cycle cycle, const Moment& moment) {
   sample.feedback.energy_j = object_.energy_j();
   sample.feedback.energy_at_start_j = {energy_at_start_j_};
   sample.feedback.faults.value = object_.instruments().faults();
+  sample.feedback.warning = object_.instruments().warning();
   sample.feedback.last_test = object_.instruments().last_test();
   sample.feedback.losing_records = losing_records_;
   sample.feedback.disk_failing = lease_.is_disk_failing();
@@ -434,9 +437,10 @@ Sample TurbineNode<Object>::open(Cycle cycle, const Moment& moment) {
     const std::optional<LocalTime>& arrived = last_frame_[index];
     sample.feedback.hears[index] = arrived && abs(now - *arrived) <= 2 * timing.cycle;
   }
-  log_.emplace_back(SampleRecord{cycle, sample.sensors, sample.feedback.latch.since, late, on_time,
-                                 sample.feedback.durable, sample.feedback.latch.cause,
-                                 actuator_.locks(), samples_.last_voters(), samples_.frame().type});
+  log_.emplace_back(SampleRecord{
+      cycle, sample.sensors, sample.feedback.latch.since, late, on_time, sample.feedback.durable,
+      sample.feedback.latch.cause, actuator_.locks(), samples_.last_voters(), samples_.frame().type,
+      sample.feedback.latch.is_harmless, object_.instruments().is_turned_for_test()});
   log_measurements(cycle);
   // The drives already have this cycle's demand, so only the next sample may show the stop.
   actuator_.check_sensors(object_.instruments().alarm(), cycle, log_);
