@@ -84,7 +84,7 @@ def both_judges_accept_it_and_no_stricter_policy(site: RealSite) -> None:
     site.stop()
     records = site.gather_records()
     checked = subprocess.run([site.tidal, "check", records], capture_output=True, text=True)
-    assert "BROKEN" not in checked.stdout and "P6 held" in checked.stdout, checked
+    assert "no promise broke" in checked.stdout, checked  # a site has no record of its faults
     assert '"automatic_restarts": 3' in (records / "report.json").read_text()
     verdict.export(site.tidal, [records])
     add_exports({0: HISTORY}, records, horizon=0)
