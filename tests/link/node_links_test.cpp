@@ -187,7 +187,7 @@ TEST(AMessage, AlwaysFitsARow) {
         std::max({max_encoded_bytes<Each>() -
                   (std::is_same_v<Each, SampleFrame> ? PackedMeasurements::room_bytes : 0) -
                   (std::is_same_v<Each, SignalReport> ? max_encoded_bytes<SignalValues>() : 0) -
-                  (std::is_same_v<Each, Report> ? 3 * max_encoded_bytes<BlackBoxEntry>() : 0)...}),
+                  (std::is_same_v<Each, Report> ? 4 * max_encoded_bytes<BlackBoxEntry>() : 0)...}),
         message_bytes);
   }(Message{});
 }
