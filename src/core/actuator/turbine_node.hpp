@@ -192,7 +192,9 @@ TurbineNode<Object>::TurbineNode(const NodeConfig& node_config, const TurbineSta
       links_(node_config.self, node_config.self.unit, start.incarnation, node_config.peers,
              start.life),
       guess_(guess),
-      earlier_lead_(saved.lead > 0ns && is_within_max_duration(saved.lead) ? saved.lead : 0ns),
+      earlier_lead_(saved.lead > 0ns && is_within_max_duration(saved.lead)
+                        ? saved.lead - saved.lead % timetable_.timing.cycle
+                        : 0ns),
       object_(std::move(object)),
       actuator_(timetable_.timing, node_config.ratings,
                 start.proof().value_or(Proof{saved.latch}).latch, saved.durable, saved.locks,
