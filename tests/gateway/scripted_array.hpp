@@ -160,8 +160,10 @@ class ScriptedArray {
   void add_replicas() {
     for (const Peer& peer : peers_of(NodeId::gateway(0), schedule, site_key)) {
       if (!peer.initially_assigned) continue;
-      replicas_.emplace(peer.id, Replica{{peer.id, Incarnation{9}, schedule.timing_fingerprint,
-                                          peers_of(peer.id, schedule, site_key)}});
+      Replica added{{peer.id, Incarnation{9}, schedule.timing_fingerprint,
+                     peers_of(peer.id, schedule, site_key)}};
+      added.report.type = schedule.config.types.of(peer.id.unit).tag();
+      replicas_.emplace(peer.id, std::move(added));
     }
   }
 

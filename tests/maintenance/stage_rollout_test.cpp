@@ -111,8 +111,8 @@ TEST_F(SiteStage, IsAcceptedByARunningMachineOnlyIfItIsNewer) {
   EXPECT_THAT(refusal(finished(begun), begun), HasSubstr("older"));
   EXPECT_THAT(refusal(begun, after({.turbines = 13})), HasSubstr("an earlier stage"));
   ArrayConfig stronger = begun;
-  ++stronger.ratings.power_w;
-  EXPECT_THAT(refusal(first_, stronger), HasSubstr("the ratings"));
+  ++stronger.types.own().ratings.power_w;
+  EXPECT_EQ(refusal(first_, stronger), "");
   ArrayConfig slower = begun;
   slower.timing.cycle = 11ms;
   EXPECT_THAT(refusal(first_, slower), HasSubstr("takes a stop of the whole array"));
