@@ -42,6 +42,11 @@ That was found by reading, before any run, and is the variant `WITHOUT_KEPT_TRIP
 The campaign then failed two seeds in about 1,500, and both were the checker's mistake. It took an automatic restart for an operator's if any restart was on record, even a refused one.
 The test on a mock PLC found [PROOF-5](bugs/proof-5.md).
 
+## A large farm
+
+In the simulator, 1,000 turbines ran in groups of 50 on three hosts, with `after_s = 5`. One host was dead, and another paused for 2 s. All 1,000 stopped within three cycles and restarted by themselves,
+and the longest went 12.3 s without a command. That is virtual time, from one run. It has not been timed on real processes at that size.
+
 ## Limits
 
 - A unit keeps only its last restart for the audit trail. If no gateway runs, earlier ones show only as a gap in the numbers.
