@@ -11,7 +11,8 @@ constexpr std::size_t heartbeat_row_bytes = 4;
 constexpr std::size_t resent_entry_bytes = 30;
 constexpr std::size_t order_bytes_per_cycle = 12;  // of one unit, during a farm-wide order
 constexpr std::size_t report_bytes_per_cycle = 16;
-constexpr std::size_t bytes_per_signal = 4;
+constexpr std::size_t bytes_per_input = 6;  // a noisy one, with its share of a recording
+constexpr std::size_t bytes_per_output = 4;
 // That brings 50 checkpoints of 8 kB, five times ROSCO's, within a second and a half.
 constexpr std::size_t checkpoint_frames = 2;
 // A gateway sends each order as it comes, and a controller answers both before and after its save.
@@ -23,7 +24,6 @@ constexpr std::size_t whole_sample_bytes = 380;
 constexpr std::size_t whole_vote_bytes = 320;
 constexpr std::size_t whole_heartbeat_bytes = 260;
 constexpr std::size_t whole_report_bytes = 800;
-constexpr std::size_t bytes_per_whole_signal = 6;
 
 std::size_t frames_for(std::size_t row_bytes) {
   constexpr std::size_t room = limits::datagram_bytes - frame_overhead_bytes;
@@ -53,10 +53,11 @@ std::size_t inputs_sent(const ArrayConfig& config) {
 
 LinkBudget link_budget(const ArrayConfig& config, TurbineId units, NodeId from, NodeId to) {
   if (units <= 1) return {};
-  const std::size_t inputs = inputs_sent(config) * bytes_per_signal;
-  const std::size_t outputs = config.signals.outputs.size() * bytes_per_signal;
+  const std::size_t inputs = inputs_sent(config) * bytes_per_input;
+  const std::size_t outputs = config.signals.outputs.size() * bytes_per_output;
   if (from.is_turbine()) {
-    const LinkBudget samples = rows_of(units * (sample_row_bytes + inputs));
+    // Samples that are a little longer than usual spill into another frame.
+    const LinkBudget samples = rows_of(units * (sample_row_bytes + inputs)) + LinkBudget{0, 1};
     return samples + samples + full_frames(frames_for(units * (resent_entry_bytes + inputs)));
   }
   if (to.is_turbine()) {
@@ -80,8 +81,8 @@ LinkLoad load_to_allow(const ArrayConfig& config, TurbineId units, NodeId from, 
     return LinkLoad{static_cast<double>(bytes) * per_cycle, per_cycle};
   };
   if (units == 0) return frames(frame_overhead_bytes, 1.0 / limits::distant_period_cycles);
-  const std::size_t inputs = inputs_sent(config) * bytes_per_whole_signal;
-  const std::size_t outputs = config.signals.outputs.size() * bytes_per_signal;
+  const std::size_t inputs = inputs_sent(config) * bytes_per_input;
+  const std::size_t outputs = config.signals.outputs.size() * bytes_per_output;
   if (from.is_turbine()) return frames(whole_sample_bytes + inputs, 2);
   if (to.is_turbine()) return frames(whole_vote_bytes + outputs, 2);
   if (from.is_replica() && to.is_replica()) return frames(whole_heartbeat_bytes, 1);
