@@ -54,4 +54,4 @@ No limit, timing or seed of a fault test changed. The open case of SEED-8 has an
 | The checker's P5, for a replica that has missed a leap | Its two cycles counted from the first event of a replica in the new time. A leap now begins at the turbine, and replicas log nothing as they follow. So they count from the first such event, sample or clock probe of the turbine, which can be up to 50 ms after the leap. The replica is also left out when the others are judged, where before that held only if there was one other. `P5.CountsThoseCyclesFromTheTurbinesLeapAndBlamesNoReplicaThatHasFollowedIt` holds both. |
 | `Garbage.ReachesEachOfAPortsDefencesAndPassesNone` | Its genuine frames come from `NodeLinks`. |
 | The tests on shared cores | They are unchanged, but run on the lanes described above. |
-| The scripts of PRESS-1 and PRESS-2 | They are `AStationsLink.*`, in one group of 50. The station's calm traffic is the same share of the link as it was, 57.5% and 23%, and the rate sets in after the start, as it did. Every machine has that rate, and not only the station. |
+| The scripts of PRESS-1 and PRESS-2 | They are `AStationsLink.*`, in one group of 50. The station's calm traffic is the same share of the link as it was, 57.5% and 23%, and the rate sets in after the start, as it did. Every machine has that rate, and not only the station. In groups of one the same two tests latch all 50 turbines, as the scripts did. |

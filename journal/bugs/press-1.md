@@ -1,6 +1,6 @@
 # PRESS-1: On a link that is half used, 25 lost datagrams latch every turbine
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** a test with links of a limited rate, on real processes of 2826b930.
 
@@ -8,8 +8,8 @@
 
 **Cause:** One gap from any replica makes a turbine send every frame twice, to all three, for 30 s (core/actuator/sample_log.cpp). That took 47 Mbit/s, and the link's own drops renew the 30 s.
 
-**Fix:** None yet. Every link needs a fixed budget in each cycle, which copies must not exceed.
+**Fix:** In part. The links of a group of more than one have a budget, which copies do not exceed, and they back off when they queue. Groups of one, which are the default, have neither.
 
-**Test:** None yet. The simulator's links have no rate.
+**Test:** `AStationsLink.DISABLED_CarriesGroupsOfOneThroughABriefLoss`. The fixed part has `AStationsLink.ThatIsHalfUsedCostsNoCycleWhenOneHostBrieflyLosesItsDatagrams` and `AStationsLink.ThatIsHalfUsedTakesARestartAfterAnOutage`.
 
 **Cost:** none

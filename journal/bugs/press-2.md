@@ -1,6 +1,6 @@
 # PRESS-2: A host that catches up fills a station's link, and latches all its turbines
 
-**State:** open, not reached
+**State:** open, tried
 
 **Found by:** a test with links of a limited rate, on real processes of 2826b930.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The backlog's quota is for each turbine, and all turbines spend it at once. Samples for the sound hosts queue behind that.
 
-**Fix:** None yet. Backlogs need one budget for each link, in a lower class than samples.
+**Fix:** In part. In a group of more than one, backlogs follow all samples, and share one budget for each link. Groups of one, which are the default, have no such budget.
 
-**Test:** None yet. The simulator's links have no rate.
+**Test:** `AStationsLink.DISABLED_CarriesGroupsOfOneWhileAHostCatchesUp`. The fixed part has `AStationsLink.ThatIsAQuarterUsedCostsNoCycleWhenAHostCatchesUp`.
 
 **Cost:** none

@@ -9,27 +9,34 @@
 namespace tidal::lab::sim {
 namespace {
 
-Scenario station_with(std::string_view events, double duration_s, std::optional<double> mbit_s) {
+Scenario station_with(std::string_view events, double duration_s, std::optional<double> mbit_s,
+                      TurbineId group_size = 50) {
   Scenario scenario =
       scenario_with(events, {.turbines = 50, .duration_s = duration_s, .setpoints_per_s = 10});
-  scenario.array.turbines_per_station = scenario.array.turbines_per_controller = 50;
+  scenario.array.turbines_per_station = 50;
+  scenario.array.turbines_per_controller = group_size;
   scenario.network.link_mbit_s = mbit_s;
   return scenario;
 }
 
 // What the station sends on the wire while nothing has failed.
-double calm_mbit_s() {
+double calm_mbit_s(TurbineId group_size) {
   constexpr std::uint64_t header_bytes = 42;
-  const auto run = simulate(station_with("", 1, {}));
-  RecordList<TrafficTotals> totals = run.evidence.units.front().traffic;
-  std::erase_if(totals, [&](const auto& each) {
-    return each.index != turbine_node_index || each.at < run.report.run.judged_from;
-  });
   const auto bits_of = [](const TrafficTotals& each) {
     return static_cast<double>(8 * (each.effort.bytes_sent + header_bytes * each.traffic.sent));
   };
-  return (bits_of(totals.back()) - bits_of(totals.front())) /
-         in_us(totals.back().at - totals.front().at);
+  const auto run = simulate(station_with("", 1, {}, group_size));
+  double mbit_s = 0;
+  for (const UnitEvidence& unit : run.evidence.units) {
+    RecordList<TrafficTotals> totals = unit.traffic;
+    std::erase_if(totals, [&](const auto& each) {
+      return each.index != turbine_node_index || each.at < run.report.run.judged_from;
+    });
+    if (totals.empty()) continue;
+    mbit_s += (bits_of(totals.back()) - bits_of(totals.front())) /
+              in_us(totals.back().at - totals.front().at);
+  }
+  return mbit_s;
 }
 
 double planned_mbit_s() {
@@ -50,25 +57,44 @@ TEST(ARatedLink, DropsWhatItsQueueHasNoRoomFor) {
 }
 
 // As when these faults latched a whole station, its calm traffic is `percent` of each link's rate.
-Run on_links_used_to(double percent, std::string_view events, double duration_s) {
-  return simulate_with_slowing_links(station_with(events, duration_s, {}),
-                                     calm_mbit_s() * 100 / percent);
+Run on_links_used_to(double percent, std::string_view events, double duration_s,
+                     TurbineId group_size = 50) {
+  return simulate_with_slowing_links(station_with(events, duration_s, {}, group_size),
+                                     calm_mbit_s(group_size) * 100 / percent);
+}
+
+Run brief_loss(TurbineId group_size) {
+  return on_links_used_to(
+      57.5,
+      R"({at_s = 1.5, do = "cut", target = "plant", from = "host:0", one_way = true, for_ms = 30})",
+      5.5, group_size);
+}
+
+Run host_catching_up(TurbineId group_size) {
+  return on_links_used_to(23, R"({at_s = 1.5, do = "cut", target = "host:0", for_ms = 2000})", 6.5,
+                          group_size);
+}
+
+void expect_every_cycle_served(const Run& run) {
+  EXPECT_EQ(run.report.figures.unserved, 0);
+  EXPECT_TRUE(run.passed() && run.report.recovered()) << summarize(run);
 }
 
 TEST(AStationsLink, ThatIsHalfUsedCostsNoCycleWhenOneHostBrieflyLosesItsDatagrams) {
-  const auto run = on_links_used_to(
-      57.5,
-      R"({at_s = 1.5, do = "cut", target = "plant", from = "host:0", one_way = true, for_ms = 30})",
-      5.5);
-  EXPECT_EQ(run.report.figures.unserved, 0);
-  EXPECT_TRUE(run.passed() && run.report.recovered()) << summarize(run);
+  expect_every_cycle_served(brief_loss(50));
 }
 
 TEST(AStationsLink, ThatIsAQuarterUsedCostsNoCycleWhenAHostCatchesUp) {
-  const auto run =
-      on_links_used_to(23, R"({at_s = 1.5, do = "cut", target = "host:0", for_ms = 2000})", 6.5);
-  EXPECT_EQ(run.report.figures.unserved, 0);
-  EXPECT_TRUE(run.passed() && run.report.recovered()) << summarize(run);
+  expect_every_cycle_served(host_catching_up(50));
+}
+
+// The open bugs PRESS-1 and PRESS-2.
+TEST(AStationsLink, DISABLED_CarriesGroupsOfOneThroughABriefLoss) {
+  expect_every_cycle_served(brief_loss(1));
+}
+
+TEST(AStationsLink, DISABLED_CarriesGroupsOfOneWhileAHostCatchesUp) {
+  expect_every_cycle_served(host_catching_up(1));
 }
 
 TEST(AStationsLink, ThatIsHalfUsedTakesARestartAfterAnOutage) {
