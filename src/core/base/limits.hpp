@@ -1,5 +1,5 @@
 // The sizes and counts that several parts must agree on. Nothing on a cycle's thread allocates,
-// so each list has its capacity here. core/wire/endpoint.cpp asserts that frames fit a datagram.
+// so each list has its capacity here. core/link/whole_rows.cpp asserts that rows fit a frame.
 #pragma once
 
 #include <chrono>

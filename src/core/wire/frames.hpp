@@ -1,5 +1,5 @@
 // Every message that one node sends another. core/base/codec.hpp turns these declarations into
-// bytes, and core/wire/endpoint.hpp wraps them in a header and an authentication tag.
+// bytes, and core/link/node_links.hpp carries them as the rows of authenticated frames.
 #pragma once
 
 #include <optional>
