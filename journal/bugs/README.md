@@ -4,9 +4,9 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-52 are open. Of those, 5 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+47 are open. Of those, 2 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
-## Open: tried, and not fixed in full (39)
+## Open: tried, and not fixed in full (41)
 
 **Starting, moving and maintaining**
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3, LISTED-38](noise-3.md))
@@ -42,33 +42,28 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - Old disks can drop a lock that was never `saved`, and a seventh holder displaces the oldest ([LISTED-66](listed-66.md))
 - The documents disagree with each other ([LISTED-68](listed-68.md))
 - Orders that are saved after a start was forced during a move can be lost ([LISTED-7](listed-7.md))
-- A plant's old disk lets a turbine run that has failed its proof test ([PROOF-2](proof-2.md))
+- On a link that is half used, 25 lost datagrams latch every turbine ([PRESS-1](press-1.md))
+- A host that catches up fills a station's link, and latches all its turbines ([PRESS-2](press-2.md))
 - With 400 turbines under ROSCO, one 32-core machine breaks P4 and P7 ([ROSCO-1, LISTED-39](rosco-1.md))
 - Short stalls of the machine grow into safe stops ([SCALE-2](scale-2.md))
 - Near capacity, pauses of 50 ms latch turbines ([SCALE-3](scale-3.md))
 - Orders fail on a path that silently drops large datagrams ([SCALE-4](scale-4.md))
+- On busy cores, the last turbines of a station may never start ([SEED-8](seed-8.md))
 - Lanes that share a full core leave Linux less time than it demands ([SHED-2](shed-2.md))
 - 400 turbines under ROSCO, which 3bddfc9d nearly carried, now stop without any fault ([TOLL-1](toll-1.md))
 - Five promises are weaker than in 793f886a, and are neither restored nor accepted ([WEAKER-1](weaker-1.md))
 
-## Open: not reached (13)
+## Open: not reached (6)
 
 **Found since the audit**
 - After forced starts, a unit can stay blocked as `disks_disagree` ([LISTED-27](listed-27.md))
 - Hosts that lose each other stop turbines that all still reach ([LISTED-42](listed-42.md))
-- A library on a slow drive can take a small farm over its export limit in a storm ([LOOP-4](loop-4.md))
-- On a link that is half used, 25 lost datagrams latch every turbine ([PRESS-1](press-1.md), no test yet)
-- A host that catches up fills a station's link, and latches all its turbines ([PRESS-2](press-2.md), no test yet)
-- A restart just after a passed proof test can blame the pitch sensor ([PROOF-4](proof-4.md), no test yet)
 - After three steps of a rotation without a reload, the manual's remedy fails ([QUAY-5](quay-5.md))
 - A unit stays blocked when a replica that a force passed over returns with an order ([SEED-1](seed-1.md))
 - A unit stays blocked when a disk that a force passed over returns in a power cut ([SEED-2](seed-2.md))
-- A host's return costs cycles on busy cores, where its absence cost none ([SEED-6](seed-6.md))
-- On busy cores, the last turbines of a station may never start ([SEED-8](seed-8.md))
-- A plant's restart undoes a library's shutdown that has yet to be found ([SHORE-11](shore-11.md))
 - After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
 
-## Fixed (925)
+## Fixed (932)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -462,6 +457,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A device that is as slow as the manual allows swings its turbine above a power limit ([LOOP-1](loop-1.md))
 - A pitch that reads 1.1° to 2° high is called stuck in the second start ([LOOP-2](loop-2.md))
 - Waves that outrun the pitch take a farm over its export limit ([LOOP-3](loop-3.md))
+- A library on a slow drive can take a small farm over its export limit in a storm ([LOOP-4](loop-4.md))
 - A spare starts on another machine's disk, and marks it as its own ([MARKER-1](marker-1.md))
 - After a restore, a safe stop's alarm can never be acknowledged ([MENDED-1](mended-1.md))
 - The last release's `tidal` cannot finish "Replace a dead host" at this build's gateways ([MENDED-10](mended-10.md))
@@ -862,7 +858,10 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A stop during a restore makes it ask for a repeat, which undoes the stop ([PROMPT-8](prompt-8.md))
 - Behind a proxy, five right logins at once get two 429s ([PROMPT-9](prompt-9.md))
 - A copied record lets a turbine run that has failed its proof test ([PROOF-1](proof-1.md))
+- A plant's old disk lets a turbine run that has failed its proof test ([PROOF-2](proof-2.md))
 - The proof test's last step has no speed limit ([PROOF-3](proof-3.md))
+- A restart just after a passed proof test can blame the pitch sensor ([PROOF-4](proof-4.md))
+- `tidal check` takes a proof test for blades that do not feather ([PROOF-5](proof-5.md))
 - A restore onto a rebuilt site exits with 0 and drops the backup's energy ([QUAY-1](quay-1.md))
 - A gateway is `current` without restored energy, which is then lost with the other's disk ([QUAY-2](quay-2.md))
 - A period in which the clocks were set back is never copied, so new disks lose it ([QUAY-3](quay-3.md))
@@ -908,6 +907,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A paused replica's old sample makes a gateway take a lifted stop for a lost one ([SEED-3](seed-3.md))
 - A figure without a sample reads 0, and a misspelt limit is refused only after the run ([SEED-4](seed-4.md))
 - The checker blames a survivor that was shed for not asking for the stop ([SEED-5](seed-5.md))
+- A host's return costs cycles on busy cores, where its absence cost none ([SEED-6](seed-6.md))
 - A second forced start, with the host of a move that the first gave up, loses a saved order ([SEED-7](seed-7.md))
 - A host that is short of CPU sheds low turbines too ([SHED-1](shed-1.md))
 - A turbine that gives 3% more than the law assumes never gets a lower export limit ([SHIFT-1](shift-1.md))
@@ -916,8 +916,10 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - Under an export limit, a turbine's start is missing from the lost energy ([SHIFT-4](shift-4.md))
 - An export limit with a very fast ramp raises `export_exceeded` for a farm that obeys it ([SHIFT-5](shift-5.md))
 - History gives the mean of an earlier span than was asked for ([SHIFT-6](shift-6.md))
+- A turbine that has leapt samples old cycles after losing its disk ([SHOAL-1](shoal-1.md))
 - Tidal undoes a library's own shutdown ([SHORE-1](shore-1.md))
 - A library's records are ignored once Tidal has begun a stop ([SHORE-10](shore-10.md))
+- A plant's restart undoes a library's shutdown that has yet to be found ([SHORE-11](shore-11.md))
 - The check passes a pitch demand whose words are swapped ([SHORE-2](shore-2.md))
 - Under individual pitch, blade 1's swing is added to every blade ([SHORE-3](shore-3.md))
 - A library's log overwrites its own records ([SHORE-4](shore-4.md))

@@ -93,7 +93,8 @@ std::size_t Store::file_bytes(std::size_t most_value_bytes) {
 
 void Store::require_same_layout(const std::filesystem::path& folder) const {
   if (!foreign_layout_) return;
-  throw InputError(folder.string() + " was saved by a group of " + std::to_string(*foreign_layout_) +
+  throw InputError(folder.string() + " was saved by a group of " +
+                   std::to_string(*foreign_layout_) +
                    ", but the config puts its turbine in a group of " + std::to_string(place_.of) +
                    regrouping_advice);
 }
@@ -141,7 +142,8 @@ bool Store::prepare_sync() {
 
 void Store::fill_slot(Format format, Bytes value) {
   Encoder covered{std::span{slot_}.subspan(sizeof(Hash))};
-  covered.put(SlotHeader{format, static_cast<std::uint8_t>(place_.of - 1), sequence_, static_cast<std::uint32_t>(value.size())});
+  covered.put(SlotHeader{format, static_cast<std::uint8_t>(place_.of - 1), sequence_,
+                         static_cast<std::uint32_t>(value.size())});
   covered.put_raw(value);
   Encoder{slot_}.put(hash_bytes(covered.bytes()));
 }

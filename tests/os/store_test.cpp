@@ -3,8 +3,8 @@
 #include <fstream>
 
 #include "core/base/hash.hpp"
-#include "os/scratch_folder.hpp"
 #include "os/group_store.hpp"
+#include "os/scratch_folder.hpp"
 #include "os/shell/programs.hpp"
 #include "os/store.hpp"
 

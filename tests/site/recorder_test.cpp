@@ -112,7 +112,8 @@ TEST_F(Recording, ANodeThatOutrunsItsBacklogLosesOnlyItsOwnRecordsAndEachIsCount
 }
 
 TEST_F(Recording, ANodeThatScribblesOnItsRingCostsItsNeighbourNothing) {
-  reinterpret_cast<std::atomic<std::uint64_t>&>(node.mapping.bytes().front()) = std::uint64_t{1} << 60U;
+  reinterpret_cast<std::atomic<std::uint64_t>&>(node.mapping.bytes().front()) = std::uint64_t{1}
+                                                                                << 60U;
   neighbour.fill_half_the_ring();
   EXPECT_THAT(finish(), ElementsAre(0, neighbour.pushed));
   EXPECT_EQ(recorder.dropped(), 1U);

@@ -112,9 +112,9 @@ class AGroup : public testing::Test, protected WatchedGroup {
     Controller& controller = rig.controller(index);
     // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): its memory is only read
     const Regions memory = const_cast<Replica*>(controller.replica(victim))->regions();
-    const Hash before = checksum_of(memory);
+    const Hash before = memory_checksum(memory);
     controller.flip_state_bit(victim, bit, true);
-    return checksum_of(memory) != before;
+    return memory_checksum(memory) != before;
   }
 
   void flip_a_bit_of_the_victim(ReplicaIndex index) {

@@ -21,12 +21,6 @@ template <typename T>
 using Region = std::span<std::byte>;
 using Regions = Bounded<Region, 24>;
 
-inline Hash checksum_of(const Regions& regions) {
-  std::uint64_t sum = 0;
-  for (const Region region : regions) sum += static_cast<std::uint64_t>(hash_bytes(region));
-  return Hash{sum};
-}
-
 // Adds the bytes from the start of `first` to the end of `last`. Both must lie in the same object
 // or array.
 template <typename First, typename Last>

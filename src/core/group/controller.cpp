@@ -75,7 +75,7 @@ void add_to_counts(BranchCounts& total, const BranchCounts& more) {
 
 // Runs work that touches only this member's replica. If that breaks an invariant, this drops the
 // replica and returns false.
-bool Controller::use(Member& member, const auto& work) {
+bool Controller::use(HostedReplica& member, const auto& work) {
   if (start_.watch == nullptr) {
     work();
     return true;
@@ -97,7 +97,7 @@ bool Controller::use(Member& member, const auto& work) {
   return has_held;
 }
 
-void Controller::drop(Member& member) {
+void Controller::drop(HostedReplica& member) {
   if (member.replica) add_to_counts(earlier_branches_, member.replica->branches());
   if (std::ranges::count(found_corrupt_, member.id) == 0) found_corrupt_.push_back(member.id);
   member.replica.reset();
@@ -118,7 +118,7 @@ Controller::Controller(const ControllerStart& start, std::span<const UnitStart> 
   saved_from_.reserve(units.size());
   found_corrupt_.reserve(units.size());
   for (const UnitStart& unit : units) {
-    Member& member = members_.emplace_back(Member{.id = unit.config.self});
+    HostedReplica& member = members_.emplace_back(HostedReplica{.id = unit.config.self});
     member.origin = std::make_shared<Origin>(Origin{.start = unit});
     if (unit.disk) member.origin->disk_checksum = Origin::checksum_of(*unit.disk);
     rebuild(member, start.now);
@@ -147,14 +147,14 @@ Controller::Controller(const Controller& other)
       lane_load_(other.lane_load_),
       found_corrupt_(other.found_corrupt_),
       earlier_branches_(other.earlier_branches_) {
-  for (const Member& theirs : other.members_) {
-    Member& member = members_.emplace_back(Member{.id = theirs.id,
-                                                  .is_saving = theirs.is_saving,
-                                                  .has_had_turn = theirs.has_had_turn,
-                                                  .slow_passes = theirs.slow_passes,
-                                                  .breaks = theirs.breaks,
-                                                  .rebuild_at = theirs.rebuild_at,
-                                                  .lead_proof = theirs.lead_proof});
+  for (const HostedReplica& theirs : other.members_) {
+    HostedReplica& member = members_.emplace_back(HostedReplica{.id = theirs.id,
+                                                                .is_saving = theirs.is_saving,
+                                                                .has_had_turn = theirs.has_had_turn,
+                                                                .slow_passes = theirs.slow_passes,
+                                                                .breaks = theirs.breaks,
+                                                                .rebuild_at = theirs.rebuild_at,
+                                                                .lead_proof = theirs.lead_proof});
     member.origin = std::make_shared<Origin>(*theirs.origin);
     if (member.is_saving) saves_.push_back({member.id.unit, &member.origin->saving});
     if (!theirs.replica) continue;
@@ -168,7 +168,7 @@ Controller::Controller(const Controller& other)
   }
 }
 
-void Controller::rebuild(Member& member, LocalTime now) {
+void Controller::rebuild(HostedReplica& member, LocalTime now) {
   Origin& origin = *member.origin;
   const UnitStart& unit = origin.start;
   ensure(!unit.disk || Origin::checksum_of(*unit.disk) == origin.disk_checksum,
@@ -195,22 +195,22 @@ void Controller::rebuild(Member& member, LocalTime now) {
   });
 }
 
-Controller::Member* Controller::member_of(TurbineId unit) {
-  const auto unit_of = [](const Member& member) { return member.id.unit; };
+Controller::HostedReplica* Controller::member_of(TurbineId unit) {
+  const auto unit_of = [](const HostedReplica& member) { return member.id.unit; };
   const auto found = std::ranges::lower_bound(members_, unit, {}, unit_of);
   return found != members_.end() && found->id.unit == unit ? &*found : nullptr;
 }
 
 // Every use that may change a replica begins here. One that is corrupt is dropped, and `advance`
 // builds the next.
-Replica* Controller::awaken(Member& member) {
+Replica* Controller::awaken(HostedReplica& member) {
   if (!member.replica || std::exchange(member.is_awake, true)) return member.replica.get();
   for (const Region region : member.sealed) prefetch_lines(region);
   if (memory_checksum(member.sealed) != member.checksum) drop(member);
   return member.replica.get();
 }
 
-void Controller::take_note_of(Member& member) {
+void Controller::take_note_of(HostedReplica& member) {
   const Replica& replica = *member.replica;
   member.is_joining = !replica.is_assigned() || replica.is_catching_up();
   member.is_active = replica.is_active();
@@ -218,7 +218,7 @@ void Controller::take_note_of(Member& member) {
   member.lead = replica.lead();
 }
 
-void Controller::seal(Member& member) {
+void Controller::seal(HostedReplica& member) {
   take_note_of(member);
   member.sealed = member.replica->regions();
   member.checksum = memory_checksum(member.sealed);
@@ -234,7 +234,7 @@ void Controller::receive(Bytes bytes, LocalTime arrived, SilentNetworks silent) 
   Voters voters;
   while (Row* row = links_.next_row()) {
     if ((units_losing_rows_ >> (row->unit - self_.unit) & 1U) != 0) continue;
-    Member* member = member_of(row->unit);
+    HostedReplica* member = member_of(row->unit);
     Replica* replica = member != nullptr ? awaken(*member) : nullptr;
     if (replica == nullptr) continue;
     use(*member, [&] {
@@ -251,20 +251,21 @@ void Controller::receive(Bytes bytes, LocalTime arrived, SilentNetworks silent) 
   }
 }
 
-void Controller::note_lead(Member& member, const Row& row, LocalTime arrived) {
+void Controller::note_lead(HostedReplica& member, const Row& row, LocalTime arrived) {
   const Delivery& frame = row.delivery;
   const bool is_peers = frame.from.is_replica() && member.hosts[frame.from.index] == frame.host;
   if (frame.overtaken || !(is_peers || frame.from.is_turbine())) return;
   member.lead_proof.note(member.lead, row.head.lead, frame.from.is_turbine(), arrived);
 }
 
-ClockState Controller::state_for(const Member& member, ClockState of_node, LocalTime now) const {
+ClockState Controller::state_for(const HostedReplica& member, ClockState of_node,
+                                 LocalTime now) const {
   const bool knows_lead = member.replica && member.lead_proof.holds(now, timetable_.timing.cycle);
   return knows_lead ? of_node : std::min(of_node, ClockState::unsynchronized);
 }
 
 Stamp Controller::stamp_of(TurbineId unit, LocalTime now) const {
-  const auto member = std::ranges::find(members_, NodeId{unit, self_.index}, &Member::id);
+  const auto member = std::ranges::find(members_, NodeId{unit, self_.index}, &HostedReplica::id);
   return {clock_.estimate(now) + member->lead, state_for(*member, clock_.state(now), now)};
 }
 
@@ -272,7 +273,7 @@ Stamp Controller::stamp_of(TurbineId unit, LocalTime now) const {
 bool Controller::reads_clock_of(const Delivery& frame, LocalTime arrived) {
   if (!frame.from.is_replica() || frame.from.unit != self_.unit) return !is_idle();
   return seat_clocks_.counts(frame, arrived, timetable_.timing.cycle, [&](HostId host) {
-    return std::ranges::any_of(members_, [&](const Member& member) {
+    return std::ranges::any_of(members_, [&](const HostedReplica& member) {
       return member.is_active && member.hosts[frame.from.index] == host;
     });
   });
@@ -293,7 +294,7 @@ Wake Controller::advance(LocalTime now) {
   if (const auto synced = std::exchange(save_outcome_, std::nullopt)) finish_saves(*synced);
   const bool was_pass_overtaken = std::exchange(pass_cycle_, cycle_) != cycle_ && early_ends_ > 0;
   if (early_ends_ == 0 || was_pass_overtaken) {
-    for (Member& member : members_) member.has_had_turn = false;
+    for (HostedReplica& member : members_) member.has_had_turn = false;
     early_ends_ = 0;
   }
   const bool is_complete = serve_in_order(moment);
@@ -303,13 +304,13 @@ Wake Controller::advance(LocalTime now) {
   }
   send_time(moment);
   if (is_complete) return next_wake(moment);
-  for (Member& member : members_) {
+  for (HostedReplica& member : members_) {
     if (member.replica && member.is_awake) seal(member);
   }
   return {now};
 }
 
-Controller::Precedence Controller::Member::precedence() const {
+Controller::Precedence Controller::HostedReplica::precedence() const {
   if (is_joining) return Precedence::joining;
   return slow_passes > 0 ? Precedence::slow : Precedence::voting;
 }
@@ -321,7 +322,7 @@ bool Controller::serve_in_order(const Moment& moment) {
   const LocalTime deadline = moment.now + longest_wake(timing, early_ends_);
   LocalTime now = moment.now;
   for (const Precedence turn : {Precedence::voting, Precedence::slow, Precedence::joining}) {
-    for (Member& member : members_) {
+    for (HostedReplica& member : members_) {
       if (member.has_had_turn || member.precedence() > turn) continue;
       if (now >= deadline) return false;
       if (awaken(member) == nullptr && turn != Precedence::joining) continue;
@@ -354,7 +355,7 @@ Moment Controller::keep_time(LocalTime now) {
 }
 
 void Controller::finish_saves(bool synced) {
-  for (Member& member : members_) {
+  for (HostedReplica& member : members_) {
     if (!std::exchange(member.is_saving, false)) continue;
     if (synced) {
       member.origin->start.disk = member.origin->saving;
@@ -369,7 +370,7 @@ void Controller::finish_saves(bool synced) {
 
 // A replica is built anew only once its last save has ended. That save may yet be answered for, so
 // the next replica must begin with it.
-void Controller::serve(Member& member, const Moment& of_node) {
+void Controller::serve(HostedReplica& member, const Moment& of_node) {
   Moment moment = of_node;
   if (awaken(member) == nullptr && !member.is_saving && moment.now >= member.rebuild_at) {
     rebuild(member, moment.now);
@@ -407,7 +408,7 @@ std::span<const UnitSave> Controller::take_saves() {
 
 // To the controllers of other groups whose clocks this one is compared with.
 void Controller::send_time(const Moment& moment) {
-  const auto has_served = [](const Member& member) {
+  const auto has_served = [](const HostedReplica& member) {
     return member.replica && member.replica->is_assigned() && member.replica->has_served();
   };
   if (told_time_in_ == cycle_ || std::ranges::none_of(members_, has_served)) return;
@@ -419,13 +420,15 @@ void Controller::send_time(const Moment& moment) {
   for (const Instance peer : distant_peers_) links_.touch(peer);
 }
 
-bool Controller::is_idle() const { return std::ranges::none_of(members_, &Member::is_active); }
+bool Controller::is_idle() const {
+  return std::ranges::none_of(members_, &HostedReplica::is_active);
+}
 
 Wake Controller::next_wake(const Moment& moment) const {
   if (is_idle()) return {moment.now + timetable_.timing.cycle};
   bool have_all_served = true;
   bool has_next_sample = false;
-  for (const Member& member : members_) {
+  for (const HostedReplica& member : members_) {
     if (!member.is_active || !member.replica) continue;
     have_all_served &= member.replica->has_served();
     has_next_sample |= member.replica->has_next_sample();
@@ -446,9 +449,10 @@ void Controller::relink(std::span<const NodeConfig> units) {
   links_.relink(any.peers);
   clock_.relink(any.peers);
   distant_peers_ = distant_peers_of(any);
-  std::erase_if(members_, [&](const Member& member) { return !any.group.serves(member.id.unit); });
+  std::erase_if(members_,
+                [&](const HostedReplica& member) { return !any.group.serves(member.id.unit); });
   for (const NodeConfig& config : units) {
-    Member* member = member_of(config.self.unit);
+    HostedReplica* member = member_of(config.self.unit);
     if (member == nullptr) continue;
     const bool is_retyped = member->origin->start.config.type != config.type;
     member->origin->start.config = config;
@@ -463,7 +467,7 @@ void Controller::relink(std::span<const NodeConfig> units) {
 }
 
 void Controller::on_laws_changed(TurbineId unit) {
-  Member* member = member_of(unit);
+  HostedReplica* member = member_of(unit);
   if (member == nullptr || awaken(*member) == nullptr) return;
   if (use(*member, [&] { member->replica->on_laws_changed(); })) seal(*member);
 }
@@ -471,7 +475,7 @@ void Controller::on_laws_changed(TurbineId unit) {
 // ---- What shells ask ----
 
 const Replica* Controller::replica(TurbineId unit) const {
-  const auto found = std::ranges::find(members_, NodeId{unit, self_.index}, &Member::id);
+  const auto found = std::ranges::find(members_, NodeId{unit, self_.index}, &HostedReplica::id);
   return found != members_.end() ? found->replica.get() : nullptr;
 }
 
@@ -484,14 +488,14 @@ bool Controller::is_catching_up() const {
 }
 
 bool Controller::is_assigned() const {
-  return std::ranges::any_of(members_, [](const Member& member) {
+  return std::ranges::any_of(members_, [](const HostedReplica& member) {
     return member.replica && member.replica->is_assigned();
   });
 }
 
 BranchCounts Controller::branches() const {
   BranchCounts total = earlier_branches_;
-  for (const Member& member : members_) {
+  for (const HostedReplica& member : members_) {
     if (member.replica) add_to_counts(total, member.replica->branches());
   }
   return total;
@@ -518,7 +522,7 @@ void Controller::flip_state_bit(TurbineId unit, std::size_t bit, bool anywhere) 
   const auto flip = [](Region region, std::size_t offset) {
     if (!region.empty()) region[offset / 8 % region.size()] ^= std::byte{1} << (offset % 8);
   };
-  Member* member = member_of(unit);
+  HostedReplica* member = member_of(unit);
   if (member == nullptr || !member->replica) return;
   if (!anywhere) {
     if (awaken(*member) == nullptr) return;

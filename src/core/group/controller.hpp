@@ -65,7 +65,7 @@ class Controller {
   std::optional<Datagram> transmit(LocalTime now);
   void take_log_entries(const auto& record);
   void for_each_unit(const auto& visit) const {
-    for (const Member& member : members_) visit(member.id);
+    for (const HostedReplica& member : members_) visit(member.id);
   }
   [[nodiscard]] Stamp stamp_of(TurbineId unit, LocalTime now) const;
   [[nodiscard]] const ArrayClock& clock() const { return clock_; }
@@ -103,7 +103,7 @@ class Controller {
   // Null if the unit is not in service here, or is waiting to be built anew.
   [[nodiscard]] const Replica* replica(TurbineId unit) const;
   void for_each_replica(const auto& visit) const {
-    for (const Member& member : members_) {
+    for (const HostedReplica& member : members_) {
       if (member.replica) visit(member.id.unit, std::as_const(*member.replica));
     }
   }
@@ -116,7 +116,7 @@ class Controller {
 
   enum class Precedence : std::uint8_t { voting, slow, joining };
 
-  struct Member {
+  struct HostedReplica {
     NodeId id;
     bool is_awake = true;  // its checksum has been checked since it was last taken
     bool is_saving = false;
@@ -137,20 +137,21 @@ class Controller {
     [[nodiscard]] Precedence precedence() const;
   };
 
-  Member* member_of(TurbineId unit);
-  Replica* awaken(Member& member);
-  bool use(Member& member, const auto& work);
-  void drop(Member& member);
-  void rebuild(Member& member, LocalTime now);
-  static void take_note_of(Member& member);
-  static void seal(Member& member);
+  HostedReplica* member_of(TurbineId unit);
+  Replica* awaken(HostedReplica& member);
+  bool use(HostedReplica& member, const auto& work);
+  void drop(HostedReplica& member);
+  void rebuild(HostedReplica& member, LocalTime now);
+  static void take_note_of(HostedReplica& member);
+  static void seal(HostedReplica& member);
   bool reads_clock_of(const Delivery& frame, LocalTime arrived);
-  static void note_lead(Member& member, const Row& row, LocalTime arrived);
-  [[nodiscard]] ClockState state_for(const Member& member, ClockState of_node, LocalTime now) const;
+  static void note_lead(HostedReplica& member, const Row& row, LocalTime arrived);
+  [[nodiscard]] ClockState state_for(const HostedReplica& member, ClockState of_node,
+                                     LocalTime now) const;
   Moment keep_time(LocalTime now);
   void finish_saves(bool synced);
   bool serve_in_order(const Moment& moment);
-  void serve(Member& member, const Moment& of_node);
+  void serve(HostedReplica& member, const Moment& of_node);
   void send_time(const Moment& moment);
   [[nodiscard]] bool is_idle() const;
   [[nodiscard]] Wake next_wake(const Moment& moment) const;
@@ -170,7 +171,7 @@ class Controller {
   ArrayClock clock_;
 
   NodeLinks links_;
-  std::vector<Member> members_;
+  std::vector<HostedReplica> members_;
   std::vector<UnitSave> saves_;                      // that the shell is to write, or is writing
   std::vector<std::shared_ptr<Origin>> saved_from_;  // keeps those alive if their unit is retired
   bool has_new_saves_ = false;
@@ -188,7 +189,7 @@ void Controller::take_log_entries(const auto& record) {
     record(id, ReplicaLogEntry{Event{{}, EventKind::corrupt, id.index}});
   }
   found_corrupt_.clear();
-  for (Member& member : members_) {
+  for (HostedReplica& member : members_) {
     if (!member.replica) continue;
     for (const ReplicaLogEntry& entry : member.replica->log_entries()) record(member.id, entry);
     member.replica->clear_log_entries();

@@ -128,10 +128,10 @@ void Channel::send_only_time() {
 bool Channel::has_rows() const { return !std::ranges::all_of(rows_, &RowList::empty); }
 
 // Rows that await a save have frames of their own, which the shell holds back.
-std::optional<FilledFrame> Channel::next_frame(Round round, const Sending& sending,
+std::optional<FilledFrame> Channel::next_frame(SendingRound round, const Sending& sending,
                                                PayloadRoom& room) {
   if (is_shared_) credit_.refill(sending.now, congestion_.share(sending.now));
-  if (round == Round::bulk) return next_bulk(sending, room);
+  if (round == SendingRound::bulk) return next_bulk(sending, room);
   if (auto frame = fill(RowClass::cyclic, RowClass::order, sending, room)) return frame;
   return fill(RowClass::answer_after_save, RowClass::answer_after_save, sending, room);
 }

@@ -49,7 +49,7 @@ using PayloadRoom = std::array<std::byte, payload_bytes>;
 class Channel {
  public:
   // A node sends the urgent frames of all its links before any bulk.
-  enum class Round : std::uint8_t { urgent, bulk };
+  enum class SendingRound : std::uint8_t { urgent, bulk };
 
   Channel(NodeId self, const Peer& peer, Duration cycle);
   void relink(const Peer& peer);
@@ -74,7 +74,8 @@ class Channel {
   // Drops the rows that wait. The peer is still sent a frame.
   void send_only_time();
   // Nothing once that round is over. After the bulk round, no row waits.
-  std::optional<FilledFrame> next_frame(Round round, const Sending& sending, PayloadRoom& room);
+  std::optional<FilledFrame> next_frame(SendingRound round, const Sending& sending,
+                                        PayloadRoom& room);
   [[nodiscard]] bool has_rows() const;
 
   // For the NodeLinks that owns it.

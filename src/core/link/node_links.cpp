@@ -10,7 +10,7 @@
 namespace tidal {
 namespace {
 
-using Round = Channel::Round;
+using SendingRound = Channel::SendingRound;
 using Seats = std::bitset<replicas_per_unit>;
 
 // A controller that has been silent this long is dead, or has at least missed a ride-through.
@@ -70,11 +70,12 @@ class NodeLinks::Parts {
   bool read_payload(const Endpoint::Opened& frame);
   bool read_differences(const Endpoint::Opened& frame, Bytes rest, LinkReferences& references);
   std::optional<RowImage> next_image();
-  void make_due(LinkIndex link, Round round);
+  void make_due(LinkIndex link, SendingRound round);
   [[nodiscard]] bool is_worth_rows(LinkIndex link, LocalTime now) const;
   [[nodiscard]] bool is_heard(Instance peer, LocalTime now, std::int64_t cycles) const;
   [[nodiscard]] Seats seats_heard(LocalTime now, std::int64_t cycles) const;
-  std::optional<Datagram> next_frame(LinkIndex link, Round round, LocalTime now, Stamp stamp);
+  std::optional<Datagram> next_frame(LinkIndex link, SendingRound round, LocalTime now,
+                                     Stamp stamp);
   [[nodiscard]] Duration routine_wait_to(HostId host) const {
     return host != endpoint_.peer(0).own_host ? routine_wait_ : 0ns;
   }
@@ -211,14 +212,14 @@ bool NodeLinks::Parts::read_differences(const Endpoint::Opened& frame, Bytes res
                                         LinkReferences& references) {
   const Delivery& delivery = frame.delivery;
   const Peer& peer = endpoint_.peer(frame.link);
-  const RowReader::Result result =
+  const RowReader::RebuildResult result =
       rebuilt_.read(rest, delivery.sequence, delivery.overtaken, peer.group.first, references.kept);
-  if (result == RowReader::Result::malformed) return false;
+  if (result == RowReader::RebuildResult::malformed) return false;
   if (!delivery.overtaken) {
     references.sent.on_acknowledgement(rebuilt_.acknowledgement(),
                                        endpoint_.sent_to(peer.instance()));
   }
-  const bool is_unreadable = result == RowReader::Result::unreadable;
+  const bool is_unreadable = result == RowReader::RebuildResult::unreadable;
   if (is_unreadable) ++counts_.unreadable_frames;
   // A group's own nodes send in every cycle anyway, but a gateway must acknowledge by itself. And a
   // station that sends no rows is waiting to hear from this controller; see `is_worth_rows`.
@@ -272,16 +273,16 @@ void NodeLinks::Parts::post(std::span<const Instance> to, TurbineId unit, const 
     encoded_in = format;
     ensure(row.size <= most_image_bytes, "a row is too long for any frame");
     channels_[*link].post(queue_, row);
-    make_due(*link, Round::urgent);
+    make_due(*link, SendingRound::urgent);
   }
 }
 
 void NodeLinks::Parts::touch(LinkIndex link) {
   channels_[link].touch();
-  make_due(link, Round::urgent);
+  make_due(link, SendingRound::urgent);
 }
 
-void NodeLinks::Parts::make_due(LinkIndex link, Round round) {
+void NodeLinks::Parts::make_due(LinkIndex link, SendingRound round) {
   const auto index = static_cast<std::size_t>(round);
   if (std::exchange(channels_[link].is_due[index], true)) return;
   auto& [links, next] = due_[index];
@@ -317,8 +318,8 @@ Seats NodeLinks::Parts::seats_heard(LocalTime now, std::int64_t cycles) const {
   return heard;
 }
 
-std::optional<Datagram> NodeLinks::Parts::next_frame(LinkIndex link, Round round, LocalTime now,
-                                                     Stamp stamp) {
+std::optional<Datagram> NodeLinks::Parts::next_frame(LinkIndex link, SendingRound round,
+                                                     LocalTime now, Stamp stamp) {
   Channel& channel = channels_[link];
   LinkReferences* references = references_of(link);
   std::uint64_t sequence = 0;
@@ -347,13 +348,13 @@ std::optional<Datagram> NodeLinks::Parts::next_frame(LinkIndex link, Round round
 }
 
 std::optional<Datagram> NodeLinks::Parts::transmit(LocalTime now, Stamp stamp) {
-  for (const Round round : {Round::urgent, Round::bulk}) {
+  for (const SendingRound round : {SendingRound::urgent, SendingRound::bulk}) {
     auto& [links, next] = due_[static_cast<std::size_t>(round)];
     for (; next < links.size(); ++next) {
       const LinkIndex link = links[next];
       if (std::optional<Datagram> frame = next_frame(link, round, now, stamp)) return frame;
       channels_[link].is_due[static_cast<std::size_t>(round)] = false;
-      if (channels_[link].has_rows()) make_due(link, Round::bulk);
+      if (channels_[link].has_rows()) make_due(link, SendingRound::bulk);
     }
     links.clear();
     next = 0;

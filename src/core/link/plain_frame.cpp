@@ -41,14 +41,14 @@ std::optional<PlainFrame> read_frame(Bytes frame) {
 }
 
 struct Eavesdropper::Links {
-  struct Link {
+  struct SeenLink {
     Incarnation sender{};
     std::uint64_t newest = 0;
     KeptReferences references;
   };
 
   // A header does not name the receiver's host, so its incarnation has to tell instances apart.
-  std::map<std::tuple<Instance, NodeId, Incarnation>, Link> links;
+  std::map<std::tuple<Instance, NodeId, Incarnation>, SeenLink> links;
   RowReader reader;
 };
 
@@ -63,7 +63,7 @@ std::optional<PlainFrame> Eavesdropper::read(Bytes frame) {
   Layout layout{};
   if (!header || !decoder.get(layout) || layout != Layout::differences) return read_frame(frame);
 
-  Links::Link& link =
+  Links::SeenLink& link =
       links_->links[{{header->from, header->host}, header->to, header->echoed_incarnation}];
   if (link.sender != header->incarnation) {
     link = {.sender = header->incarnation};
@@ -74,7 +74,7 @@ std::optional<PlainFrame> Eavesdropper::read(Bytes frame) {
   const TurbineId first_unit = header->from.is_in_unit() ? header->from.unit : header->to.unit;
   RowReader& reader = links_->reader;
   if (reader.read(decoder.rest(), header->sequence, is_overtaken, first_unit, link.references) !=
-      RowReader::Result::rebuilt) {
+      RowReader::RebuildResult::rebuilt) {
     return std::nullopt;
   }
   PlainFrame plain{*header};

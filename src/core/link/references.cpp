@@ -46,7 +46,7 @@ void StreamTable::reserve(std::size_t units) {
 }
 
 std::optional<std::uint8_t> StreamTable::index_of(std::uint8_t kind) const {
-  const auto* found = std::ranges::find(kinds_, kind, &Kind::kind);
+  const auto* found = std::ranges::find(kinds_, kind, &KindOfStream::kind);
   if (found == kinds_.end()) return std::nullopt;
   return static_cast<std::uint8_t>(found - kinds_.begin());
 }

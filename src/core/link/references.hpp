@@ -65,7 +65,7 @@ class StreamTable {
   void flip_bit(std::size_t bit);
 
  private:
-  struct Kind {
+  struct KindOfStream {
     std::uint8_t kind = 0;
     std::uint8_t room_words = 0;
   };
@@ -74,7 +74,7 @@ class StreamTable {
   [[nodiscard]] std::size_t start_of(StreamId id, unsigned slot) const;
 
   std::size_t units_ = 0;
-  Bounded<Kind, 2> kinds_;
+  Bounded<KindOfStream, 2> kinds_;
   std::vector<Stream> streams_;
   std::vector<std::uint64_t> rows_;
 };

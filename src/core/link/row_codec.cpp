@@ -46,11 +46,11 @@ constexpr std::size_t shortest_period_bytes = 8;
 constexpr unsigned length_bits = 2;
 constexpr std::size_t long_run_bytes = 1U << length_bits;
 
-struct Run {
+struct PlaceRun {
   std::uint16_t begin;
   std::uint16_t end;
 };
-using Runs = Bounded<Run, most_image_bytes / 2 + 1, UntouchedRoom>;
+using Runs = Bounded<PlaceRun, most_image_bytes / 2 + 1, UntouchedRoom>;
 
 constexpr std::size_t check_offset = sizeof(Layout) + max_encoded_bytes<Acknowledgement>();
 constexpr std::size_t rows_offset = check_offset + sizeof(std::uint32_t);
@@ -166,7 +166,7 @@ std::size_t cost_of(const Runs& runs) {
   const auto bytes_for = [](std::size_t number) -> std::size_t { return number < 0x80 ? 1 : 2; };
   std::size_t cost = bytes_for(runs.size());
   std::size_t end = 0;
-  for (const Run& run : runs) {
+  for (const PlaceRun& run : runs) {
     const std::size_t length = run.end - run.begin;
     cost += bytes_for((run.begin - end) << length_bits) + length;
     if (length >= long_run_bytes) cost += bytes_for(length);
@@ -207,14 +207,14 @@ Places choose_places(RowContext& context, ImageWords& change, Runs& runs) {
     return widened;
   runs.clear();
   if (cost_anew > context.size) return Places::anew;
-  for (const Run& run : anew) runs.push_back(run);
+  for (const PlaceRun& run : anew) runs.push_back(run);
   return Places::anew;
 }
 
 void put_runs(std::byte*& at, const Runs& runs, RowContext& context) {
   put_number(at, runs.size());
   std::size_t end = 0;
-  for (const Run& run : runs) {
+  for (const PlaceRun& run : runs) {
     const std::size_t length = run.end - run.begin;
     put_number(at, (run.begin - end) << length_bits | (length < long_run_bytes ? length : 0));
     if (length >= long_run_bytes) put_number(at, length);
@@ -383,15 +383,15 @@ void RowReader::reserve() {
   words_.reserve(most_words_in_frame);
 }
 
-RowReader::Result RowReader::read(Bytes payload, std::uint64_t frame, bool is_overtaken,
-                                  TurbineId first_unit, KeptReferences& references) {
+RowReader::RebuildResult RowReader::read(Bytes payload, std::uint64_t frame, bool is_overtaken,
+                                         TurbineId first_unit, KeptReferences& references) {
   first_unit_ = first_unit;
   rows_.clear();
-  const Result result = rebuild(payload, frame, references);
-  if (result != Result::rebuilt) {
+  const RebuildResult result = rebuild(payload, frame, references);
+  if (result != RebuildResult::rebuilt) {
     rows_.clear();
     // A frame that comes late may well need a reference which has been replaced since.
-    if (result == Result::unreadable && !is_overtaken) references.refuse(frame);
+    if (result == RebuildResult::unreadable && !is_overtaken) references.refuse(frame);
     return result;
   }
   for (const RebuiltRow& row : rows_) {
@@ -402,12 +402,12 @@ RowReader::Result RowReader::read(Bytes payload, std::uint64_t frame, bool is_ov
   return result;
 }
 
-RowReader::Result RowReader::rebuild(Bytes payload, std::uint64_t frame,
-                                     KeptReferences& references) {
+RowReader::RebuildResult RowReader::rebuild(Bytes payload, std::uint64_t frame,
+                                            KeptReferences& references) {
   Decoder decoder{payload};
   std::uint32_t expected_check = 0;
   decoder.get(acknowledgement_);
-  if (!decoder.get(expected_check)) return Result::malformed;
+  if (!decoder.get(expected_check)) return RebuildResult::malformed;
 
   RowContexts contexts;
   std::uint32_t check = 0;
@@ -420,17 +420,18 @@ RowReader::Result RowReader::rebuild(Bytes payload, std::uint64_t frame,
     next_unit = unit + 1;
     RowContext& context = contexts[lead.context];
     if (unit >= limits::units_per_group || !take_change(cursor, lead, context))
-      return Result::malformed;
-    const Result result =
+      return RebuildResult::malformed;
+    const RebuildResult result =
         add_row(context, static_cast<std::uint8_t>(unit), lead.is_offered, frame, references);
-    if (result != Result::rebuilt) return result;
+    if (result != RebuildResult::rebuilt) return result;
     check = with_row(check, unit, (*this)[rows_.size() - 1].bytes);
   }
-  return check == expected_check ? Result::rebuilt : Result::unreadable;
+  return check == expected_check ? RebuildResult::rebuilt : RebuildResult::unreadable;
 }
 
-RowReader::Result RowReader::add_row(const RowContext& context, std::uint8_t unit, bool is_offered,
-                                     std::uint64_t frame, KeptReferences& references) {
+RowReader::RebuildResult RowReader::add_row(const RowContext& context, std::uint8_t unit,
+                                            bool is_offered, std::uint64_t frame,
+                                            KeptReferences& references) {
   const bool is_of_stream = context.source != 0 && context.source != itself;
   const std::uint64_t age = is_of_stream ? context.distance : 0;
   const std::size_t start =
@@ -443,11 +444,11 @@ RowReader::Result RowReader::add_row(const RowContext& context, std::uint8_t uni
                        .is_offered = is_offered};
   if (row.size == 0 || rows_.size() == most_rows_in_frame || end > most_words_in_frame ||
       age >= frame || ((is_of_stream || is_offered) && !references.table().has(row.stream))) {
-    return Result::malformed;
+    return RebuildResult::malformed;
   }
   const std::optional<Words> reference =
       age != 0 ? references.find(row.stream, row.reference) : Words{};
-  if (!reference) return Result::unreadable;
+  if (!reference) return RebuildResult::unreadable;
 
   if (words_.size() < end) words_.resize(end);
   std::uint64_t* const image = &words_[start];
@@ -458,7 +459,7 @@ RowReader::Result RowReader::add_row(const RowContext& context, std::uint8_t uni
     combine_all<changed_by>(*reference, context.change.data(), row.size, image);
   }
   rows_.push_back(row);
-  return Result::rebuilt;
+  return RebuildResult::rebuilt;
 }
 
 bool RowReader::has_offers() const { return std::ranges::any_of(rows_, &RebuiltRow::is_offered); }

@@ -92,7 +92,7 @@ class RowWriter {
 // Rebuilds the rows of one frame after another.
 class RowReader {
  public:
-  enum class Result : std::uint8_t {
+  enum class RebuildResult : std::uint8_t {
     rebuilt,
     malformed,
     unreadable,  // this end lacks a reference, or has another than the sender
@@ -102,8 +102,8 @@ class RowReader {
   void reserve();
 
   // `payload` begins after its layout. If the frame is rebuilt, its offers are kept.
-  Result read(Bytes payload, std::uint64_t frame, bool is_overtaken, TurbineId first_unit,
-              KeptReferences& references);
+  RebuildResult read(Bytes payload, std::uint64_t frame, bool is_overtaken, TurbineId first_unit,
+                     KeptReferences& references);
 
   // These are about that frame, unless it was malformed.
   [[nodiscard]] const Acknowledgement& acknowledgement() const { return acknowledgement_; }
@@ -121,9 +121,9 @@ class RowReader {
     bool is_offered = false;
   };
 
-  Result rebuild(Bytes payload, std::uint64_t frame, KeptReferences& references);
-  Result add_row(const RowContext& context, std::uint8_t unit, bool is_offered, std::uint64_t frame,
-                 KeptReferences& references);
+  RebuildResult rebuild(Bytes payload, std::uint64_t frame, KeptReferences& references);
+  RebuildResult add_row(const RowContext& context, std::uint8_t unit, bool is_offered,
+                        std::uint64_t frame, KeptReferences& references);
   [[nodiscard]] Words words_of(const RebuiltRow& row) const;
 
   TurbineId first_unit_ = 0;

@@ -21,7 +21,7 @@ constexpr int report_lifetime_wakes = 20;
 constexpr int wakes_per_turn = 3;
 
 // What sets one base apart from every other, since incarnations are random.
-struct Origin {
+struct NonceOrigin {
   LogRun run;
   Incarnation author{};
   Cycle cycle;
@@ -314,7 +314,7 @@ bool BaseSearch::is_its_turn(const Outlook& replica) {
 }
 
 Hash BaseSearch::unique(const Outlook& replica) const {
-  return hash_of(Origin{run_, replica.links.incarnation(), replica.cycle});
+  return hash_of(NonceOrigin{run_, replica.links.incarnation(), replica.cycle});
 }
 
 // A unit that has since saved another run has dealt with the latch, perhaps unseen by the reporter.

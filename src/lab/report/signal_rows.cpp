@@ -30,7 +30,7 @@ std::vector<std::optional<std::size_t>> place(std::span<const SignalScale> signa
 
 SignalRows::SignalRows(const RunInfo& info) : types_(info) {
   for (const auto& [tag, type] : types_.all()) {
-    Positions& its = positions_[&type];
+    SignalPositions& its = positions_[&type];
     for (std::size_t index = 0; index < type.signals.all_inputs(); ++index)
       its.scales.push_back(type.signals.input(index));
     its.inputs = place(its.scales, input_headings_);
@@ -69,7 +69,7 @@ std::optional<std::string> SignalRows::add(const Entry& entry) {
 
 std::string SignalRows::text_of(TurbineId turbine, const OpenRow& row) const {
   const TurbineType& type = types_.of(row.type);
-  const Positions& its = positions_.at(&type);
+  const SignalPositions& its = positions_.at(&type);
   const Sensors& sensors = row.sensors;
   const std::array standard{sensors.flow_mm_s, sensors.rotor_speed_urad_s, sensors.pitch_mdeg,
                             sensors.torque_nm, sensors.power_w};

@@ -32,7 +32,7 @@ class SignalRows {
   };
 
   // For each column, the position of its signal in one type, if that has it.
-  struct Positions {
+  struct SignalPositions {
     std::vector<SignalScale> scales;  // of its inputs, the standard ones too
     std::vector<std::optional<std::size_t>> inputs;
     std::vector<std::optional<std::size_t>> outputs;
@@ -43,7 +43,7 @@ class SignalRows {
   RunTypes types_;
   std::vector<std::string> input_headings_;
   std::vector<std::string> output_headings_;
-  std::map<const TurbineType*, Positions> positions_;
+  std::map<const TurbineType*, SignalPositions> positions_;
   std::map<TurbineId, OpenRow> open_;
 };
 

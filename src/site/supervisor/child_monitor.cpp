@@ -55,7 +55,7 @@ bool is_crash(std::string_view end) {
 }  // namespace
 
 ChildMonitor::ChildMonitor(os::SpawnOptions options, std::vector<os::Core> cores,
-                           RestartRules rules, StartRateLimiter& start_limiter)
+                           RelaunchRules rules, StartRateLimiter& start_limiter)
     : options_(std::move(options)),
       rules_(rules),
       start_limiter_(start_limiter),

@@ -42,7 +42,7 @@ class StartRateLimiter {
 
 class ChildMonitor {
  public:
-  struct RestartRules {
+  struct RelaunchRules {
     bool restart_dead = false;
     // Its first start is rate-limited too, and exit status 2 counts as an ordinary death.
     bool joins_running_array = false;
@@ -53,7 +53,7 @@ class ChildMonitor {
   };
 
   // Starts the process, which runs on `cores` until it pins itself.
-  ChildMonitor(os::SpawnOptions options, std::vector<os::Core> cores, RestartRules rules,
+  ChildMonitor(os::SpawnOptions options, std::vector<os::Core> cores, RelaunchRules rules,
                StartRateLimiter& start_limiter);
   ~ChildMonitor();  // kills the process
 
@@ -81,7 +81,7 @@ class ChildMonitor {
   std::string run_once(std::unique_lock<std::mutex>& lock);
 
   const os::SpawnOptions options_;
-  const RestartRules rules_;
+  const RelaunchRules rules_;
   StartRateLimiter& start_limiter_;
 
   mutable std::mutex mutex_;

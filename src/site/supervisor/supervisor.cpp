@@ -214,7 +214,7 @@ struct Supervisor::SupervisorState {
       options.demo = launch.demo->descriptor();
     }
     if (spec.first().is_turbine()) options.retained = process->retained.emplace().descriptor();
-    ChildMonitor::RestartRules rules{launch.restart_dead, has_started, migration_of(spec, launch)};
+    ChildMonitor::RelaunchRules rules{launch.restart_dead, has_started, migration_of(spec, launch)};
     const Instance first = spec.nodes.front();
     if (first.node.is_replica() || is_lanes(first)) {
       options.lanes = lanes.descriptor();
