@@ -10,11 +10,10 @@
 #include <regex>
 #include <sstream>
 
-#include "config/signal_sections.hpp"
 #include "config/toml_table.hpp"
+#include "config/type_sections.hpp"
 #include "core/base/errors.hpp"
 #include "core/schedule/array_config.hpp"
-#include "core/schedule/ratings.hpp"
 #include "core/schedule/stage.hpp"
 
 namespace tidal {
@@ -51,17 +50,18 @@ Timing read_timing(TomlTable table) {
   return timing;
 }
 
-Ratings read_ratings(TomlTable table) {
-  Ratings ratings;
-  for_each_rating(ratings, [&]<typename T>(std::string_view key, T& value, T least, T most) {
-    if constexpr (std::is_integral_v<T>) {
-      value = static_cast<T>(table.integer(key, least, most, value));
-    } else {
-      value = table.number(key, least, most, value);
-    }
-  });
+RestartRules read_restart(TomlTable table) {
+  const auto wait = [&](std::string_view key, Duration least, Duration fallback) {
+    const double most_s = in_s(RestartRules::longest_wait);
+    return 1ms * std::llround(1'000 * table.number(key, in_s(least), most_s, in_s(fallback)));
+  };
+  RestartRules policy;
+  policy.after = wait("after_s", RestartRules::shortest_wait, policy.after);
+  policy.stagger = wait("stagger_s", 0s, policy.after);
+  policy.per_day =
+      static_cast<int>(table.integer("per_day", 1, RestartRules::most_per_day, policy.per_day));
   table.refuse_other_keys();
-  return ratings;
+  return policy;
 }
 
 std::string read_address(TomlTable& table, std::string_view key,
@@ -232,10 +232,9 @@ toml::table as_table(const Timing& timing) {
   return table;
 }
 
-toml::table as_table(const Ratings& ratings) {
-  toml::table table;
-  for_each_rating(ratings,
-                  [&](auto key, auto value, auto... /*range*/) { table.insert(key, value); });
+toml::table as_table(const RestartRules& policy) {
+  toml::table table{{"after_s", in_s(policy.after)}, {"per_day", policy.per_day}};
+  if (policy.stagger != policy.after) table.insert("stagger_s", in_s(policy.stagger));
   return table;
 }
 
@@ -341,12 +340,12 @@ SiteConfig parse_config(std::string_view text, const std::filesystem::path& file
   }
   if (root.has("link_mbit_s")) array.link_mbit_s = root.number("link_mbit_s", 0.1, 1e6);
   array.timing = read_timing(root.table("timing"));
-  array.ratings = read_ratings(root.table("ratings"));
-  array.signals = read_catalog(root);
+  if (root.has("restart")) array.timing.restart = read_restart(root.table("restart"));
   array.hosts = read_machines(root, "host", replicas_per_unit, limits::hosts, read_host);
   array.plants = read_machines(root, "plant", 1, array.turbines, read_plant);
   array.gateways = read_machines(root, "gateway", 0, limits::gateways, read_gateway);
   array = read_stages(root, std::move(array));
+  array.types = read_types(root, array.turbines_in_service());
   require_one_spelling_of_each_zone(root, array);
   config.names = read_names(root.table("names"), array.turbines, array.hosts.size());
   config.is_real = read_which_are_real(root);
@@ -364,17 +363,17 @@ std::string to_toml(const SiteConfig& config) {
                    {"turbines_per_controller", config.array.turbines_per_controller},
                    {"spare_after_s", in_s(config.array.spare_after)},
                    {"timing", as_table(config.array.timing)},
-                   {"ratings", as_table(config.array.ratings)},
                    {"files", as_table(config.files)}};
   if (config.array.turbines_per_station > 1) {
     root.insert("turbines_per_station", config.array.turbines_per_station);
   }
+  if (const auto& policy = config.array.timing.restart) root.insert("restart", as_table(*policy));
   if (config.array.link_mbit_s) root.insert("link_mbit_s", *config.array.link_mbit_s);
   if (config.names != SiteNames{}) root.insert("names", as_table(config.names));
   insert_machines(root, "host", config.array.hosts);
   insert_machines(root, "plant", config.array.plants);
   insert_machines(root, "gateway", config.array.gateways);
-  return text_of(root) + to_toml(config.array.signals);
+  return text_of(root) + to_toml(config.array.types);
 }
 
 std::string last_stage_toml(const ArrayConfig& config) {

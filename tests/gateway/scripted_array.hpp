@@ -153,15 +153,17 @@ class ScriptedArray {
  private:
   static ArrayConfig config_of(TurbineId turbines, HostId spares, const SignalCatalog& signals) {
     ArrayConfig config = with_loopback_spares(loopback_config(turbines, 3 + turbines / 10), spares);
-    config.signals = signals;
+    config.types.own().signals = signals;
     return config;
   }
 
   void add_replicas() {
     for (const Peer& peer : peers_of(NodeId::gateway(0), schedule, site_key)) {
       if (!peer.initially_assigned) continue;
-      replicas_.emplace(peer.id, Replica{{peer.id, Incarnation{9}, schedule.timing_fingerprint,
-                                          peers_of(peer.id, schedule, site_key)}});
+      Replica added{{peer.id, Incarnation{9}, schedule.timing_fingerprint,
+                     peers_of(peer.id, schedule, site_key)}};
+      added.report.type = schedule.config.types.of(peer.id.unit).tag();
+      replicas_.emplace(peer.id, std::move(added));
     }
   }
 

@@ -169,6 +169,7 @@ std::vector<NodeConfig> Rig::configs_of(ReplicaIndex index) const {
     config.timetable.timing.clock_bound = clock_bound_;
     config.was_added = was_added_;
     config.signals = signals_;
+    if (config.self.unit == unit) config.type = types_.at(index);
     config.peers.erase_if([&](const Peer& peer) {
       return has_one_gateway_ && peer.id.is_gateway() && peer.id.unit > 0;
     });

@@ -112,9 +112,9 @@ class AGroup : public testing::Test, protected WatchedGroup {
     Controller& controller = rig.controller(index);
     // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): its memory is only read
     const Regions memory = const_cast<Replica*>(controller.replica(victim))->regions();
-    const Hash before = checksum_of(memory);
+    const Hash before = memory_checksum(memory);
     controller.flip_state_bit(victim, bit, true);
-    return checksum_of(memory) != before;
+    return memory_checksum(memory) != before;
   }
 
   void flip_a_bit_of_the_victim(ReplicaIndex index) {
@@ -313,6 +313,23 @@ TEST_F(AGroupAfterALeap, GoesByTheTurbinesDiskIfEveryReplicaHasLostTheLead) {
   for (TurbineId unit = 0; unit < units; ++unit) {
     EXPECT_LE(std::abs(cycle(unit) - leapt.cycle(unit) - 700), 1) << unit;
   }
+}
+
+TEST_F(AGroupAfterALeap, GoesByTheReplicasDisksIfTheTurbineHasLostTheLead) {
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    rig.restart(index, true);
+    run(1s, loses_the_victim);
+  }
+  const Cycle last = cycle(victim);
+  rig.restart(turbine_node_index, false);
+  Cycle earliest{UINT64_MAX};
+  run(4s, [&](const Rig::Frame& frame) {
+    const auto sampled = frame.as<SampleFrame>();
+    if (sampled && frame.is_of(victim)) earliest = std::min(earliest, sampled->sample.cycle);
+    return true;
+  });
+  EXPECT_GT(earliest, last);
+  expect_three_votes(victim);
 }
 
 TEST_F(AGroupAfterALeap, TellsARestartedReplicaOfTheLead) {

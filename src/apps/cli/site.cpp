@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "apps/cli/commands.hpp"
+#include "apps/cli/first_laws.hpp"
 #include "apps/cli/wiring_flags.hpp"
 #include "client/client.hpp"
 #include "client/terminal.hpp"
@@ -107,6 +108,7 @@ void print_site(const WrittenSite& written, const InitFlags& flags) {
   if (flags.json) {
     const nlohmann::json json{{"machines", written.machines},
                               {"schedule_changed", written.schedule_changed},
+                              {"retyped", written.retyped},
                               {"uprated", written.is_uprated},
                               {"former_gateways", written.former_gateways},
                               {"missing_maps", written.missing_maps}};
@@ -119,6 +121,10 @@ void print_site(const WrittenSite& written, const InitFlags& flags) {
   if (written.schedule_changed) {
     fmt::print(
         "The schedule has CHANGED. If the array is running, stop all of it before you deploy.\n");
+  }
+  if (const std::size_t count = written.retyped.size(); count > 0) {
+    fmt::print("Turbine {}{} will STOP for other ratings or signals. No other turbine does.\n",
+               written.retyped.front(), count > 1 ? fmt::format(" and {} more", count - 1) : "");
   }
   if (written.is_uprated) {
     fmt::print(
@@ -153,6 +159,9 @@ void add_init_command(CLI::App& app) {
       "After editing DIR/array.toml, run it again with only DIR. It replaces no key.");
   command->callback([flags] {
     const bool is_new = flags->new_site.turbines > 0;
+    const std::filesystem::path site = flags->site;
+    if (!is_new && exists(site / "array.toml"))
+      require_first_laws(site / "array.toml", site / "laws");
     print_site(init_site(flags->site, is_new ? std::optional{flags->new_site} : std::nullopt),
                *flags);
   });
@@ -169,8 +178,13 @@ std::optional<ArrayCounters> read_counters(const std::vector<std::string>& urls,
                                            const std::filesystem::path& authority) {
   const auto seen = gateway::Client{{urls, token, authority}}.summary();
   if (!seen) return std::nullopt;
-  return ArrayCounters{seen->cycle,         seen->turbines,       seen->stale,
-                       seen->missed_cycles, seen->released_stops, seen->stops_often};
+  return ArrayCounters{seen->cycle,
+                       seen->turbines,
+                       seen->stale,
+                       seen->missed_cycles,
+                       seen->released_stops,
+                       seen->stops_often,
+                       seen->stopped_for_control};
 }
 
 void add_doctor_command(CLI::App& app) {

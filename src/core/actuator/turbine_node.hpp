@@ -68,6 +68,7 @@ struct TurbineStart {
   std::optional<TurbineDiskState> disk_state;  // nothing if the disk is empty or corrupt
   std::optional<Proof> retained;               // from memory that has outlived the last process
   Cycle first_cycle;                           // where to start without a disk state
+  std::uint64_t life = 0;                      // how often its station has replaced it
 
   [[nodiscard]] std::optional<Proof> proof() const {
     if (retained) return retained;
@@ -99,6 +100,7 @@ class TurbineNode : public StationUnit {
   bool advance(const Moment& moment, LocalTime due, NodeLinks& node) final;
   [[nodiscard]] std::span<const TurbineLogEntry> log_entries() const final { return log_; }
   void clear_log_entries() final { log_.clear(); }
+  void join(const Endpoint& endpoint) final { links_.reincarnate(links_.life(), endpoint); }
   void relink(const NodeConfig& node_config) final { links_.relink(node_config.peers); }
   void set_losing_records(bool losing) final { losing_records_ = losing; }
 
@@ -187,7 +189,8 @@ template <ControlledObject Object>
 TurbineNode<Object>::TurbineNode(const NodeConfig& node_config, const TurbineStart& start,
                                  Object object, const TurbineDiskState& saved, ArrayTime guess)
     : timetable_(node_config.timetable),
-      links_(node_config.self, node_config.self.unit, start.incarnation, node_config.peers),
+      links_(node_config.self, node_config.self.unit, start.incarnation, node_config.peers,
+             start.life),
       guess_(guess),
       earlier_lead_(saved.lead > 0ns && is_within_max_duration(saved.lead)
                         ? saved.lead - saved.lead % timetable_.timing.cycle
@@ -197,7 +200,7 @@ TurbineNode<Object>::TurbineNode(const NodeConfig& node_config, const TurbineSta
                 start.proof().value_or(Proof{saved.latch}).latch, saved.durable, saved.locks,
                 saved.unit_format, {run_id_of(links_.incarnation()), start.proof()}),
       samples_(timetable_.timing, links_.incarnation(),
-               object_.instruments().measurements_per_sample(), start.saved_by()),
+               object_.instruments().measurements_per_sample(), start.saved_by(), node_config.type),
       black_box_(timetable_.timing, object_.instruments().measurements_per_sample() > 0,
                  node_config.group.size > 1),
       fence_lost_(start.disk_state.has_value()),
@@ -428,6 +431,7 @@ Sample TurbineNode<Object>::open(Cycle cycle, const Moment& moment) {
   sample.feedback.energy_j = object_.energy_j();
   sample.feedback.energy_at_start_j = {energy_at_start_j_};
   sample.feedback.faults.value = object_.instruments().faults();
+  sample.feedback.warning = object_.instruments().warning();
   sample.feedback.last_test = object_.instruments().last_test();
   sample.feedback.losing_records = losing_records_;
   sample.feedback.disk_failing = lease_.is_disk_failing();
@@ -435,9 +439,10 @@ Sample TurbineNode<Object>::open(Cycle cycle, const Moment& moment) {
     const std::optional<LocalTime>& arrived = last_frame_[index];
     sample.feedback.hears[index] = arrived && abs(now - *arrived) <= 2 * timing.cycle;
   }
-  log_.emplace_back(SampleRecord{cycle, sample.sensors, sample.feedback.latch.since, late, on_time,
-                                 sample.feedback.durable, sample.feedback.latch.cause,
-                                 actuator_.locks(), samples_.last_voters()});
+  log_.emplace_back(SampleRecord{
+      cycle, sample.sensors, sample.feedback.latch.since, late, on_time, sample.feedback.durable,
+      sample.feedback.latch.cause, actuator_.locks(), samples_.last_voters(), samples_.frame().type,
+      sample.feedback.latch.is_harmless, object_.instruments().is_turned_for_test()});
   log_measurements(cycle);
   // The drives already have this cycle's demand, so only the next sample may show the stop.
   actuator_.check_sensors(object_.instruments().alarm(), cycle, log_);

@@ -98,6 +98,7 @@ struct NodeConfig {
   Ratings ratings;
   std::uint32_t second_ip = 0;  // as in Peer
   SignalTable signals{};
+  TypeTag type{};  // of the ratings and the signals
   Group group{self.unit};
 
   [[nodiscard]] NodeId node() const { return group.node_of(self); }

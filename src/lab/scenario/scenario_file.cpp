@@ -16,7 +16,7 @@
 #include "core/base/overloaded.hpp"
 #include "core/control/law.hpp"
 #include "core/schedule/plan.hpp"
-#include "core/schedule/ratings.hpp"
+#include "core/schedule/rating_keys.hpp"
 #include "lab/scenario/scenario.hpp"
 
 namespace tidal::lab {
@@ -62,6 +62,15 @@ void describe(Form& form, Timing& timing) {
   form.number("drift_ppm", timing.drift_ppm, 0, 10'000);
   form.integer("horizon_cycles", timing.horizon_cycles, 0, limits::longest_horizon_cycles);
   form.duration("ride_through_ms", timing.ride_through, 1ms, 0ms, limits::longest_ride_through);
+}
+
+template <typename Form>
+void describe(Form& form, RestartRules& policy) {
+  constexpr Duration longest_wait = RestartRules::longest_wait;
+  form.duration("after_s", policy.after, 1s, RestartRules::shortest_wait, longest_wait);
+  form.by_default(policy.stagger, policy.after);
+  form.duration("stagger_s", policy.stagger, 1s, 0s, longest_wait);
+  form.integer("per_day", policy.per_day, 1, RestartRules::most_per_day);
 }
 
 template <typename Form>
@@ -264,6 +273,8 @@ void describe(Form& form, Scenario& scenario) {
   form.duration("duration_s", scenario.duration, 1s, 1ms, longest);
   form.section("array", scenario.array);
   form.section("timing", scenario.timing);
+  std::optional<RestartRules>& restart = scenario.timing.restart;
+  if (form.present("restart", restart)) form.section("restart", *restart);
   form.section("ratings", scenario.ratings);
   if (form.present("law", scenario.law)) form.section("law", *scenario.law);
   form.section("clocks", scenario.clocks);
