@@ -748,6 +748,42 @@ is restarted. Energy equalled the meters' across the stop, and stayed so after a
 
 **Not tried:** real turbines, libraries, the console, OPC UA, the playbooks, unsynced writes lost in a power cut, a session's 12 hours, a reboot that changes the steady clock, a real proxy, and more than 48 turbines.
 
+## Groups
+
+A tester who wrote none of it read the lift of links and time into nodes, and then tried each build as it came, on four cores of a VM whose load average was about 55.
+The scripts were written for the occasion and are not kept. Scenarios that failed were cut down, and played again in groups of one and at 2826b930.
+
+### What broke
+
+| What was seen | How it was found | Now |
+|---|---|---|
+| After its plant restarted, a unit with many recent orders never ran again. Its three messages for a new base did not fit the one frame that a search was allowed, so the last was always dropped. | The two most ordered of 100 turbines, on real processes | Fixed by 3789bbf2 |
+| A turbine that had leapt sampled cycles that were an hour old ([SHOAL-1](bugs/shoal-1.md)). | 2 of the first 20 scenarios that kill a plant and its replicas | Fixed by 33fa1faf |
+| With a host dead, 1% loss cost five times as many cycles as in groups of one. One build missed five in a row, with 4 of 40 seeds. | The same scenario at both sizes | Fixed by 3789bbf2: 250 unserved per million, against 230 |
+| A cut of 400 ms latched 4 of a group's 50 turbines, and 40 with 64 inputs ([SHOAL-2](bugs/shoal-2.md)). | Likewise. `tidal check` passes such a run | Open in part |
+| With 64 inputs, a replica took 4 s to rejoin after a pause of 2 s, and up to 3.4 s after heavy loss had ended. | Likewise, and 1 of 300 scenarios | Both take 0.8 s |
+| A controller that was paused for 10 s in mid-wake came back without the unit that it had been serving. | Reading, and then 2 of 4 paused processes | Fixed by 287f9759 |
+| A controller's account of its replicas has no checksum ([SHOAL-8](bugs/shoal-8.md)). | Reading | Open |
+
+None of these gave a wrong command or lost a saved order. The rig sends rows singly, so none of its tests could have met the faults of budgets.
+
+### What held
+
+| What was tried | Result |
+|---|---|
+| About 1,000 random scenarios in groups of 2, 3 and 7: leaps, spares, drains, growth, retirement, lost rows, flipped bits, every kind of disk, two networks and deputies. Sixty ran under ROSCO or the example library | Only the faults above, and two flags for stale disks that were as good as empty. One of those shows at 2826b930 too |
+| Five runs of the outside audit, with 100 turbines in groups of 50, 21 in groups of 7, and 8 in groups of one: 72,000 calls under 126 faults, with damaged disks in four | The unit that never ran again. Other flags were of keys that had gone with every gateway's disk, of a key that the load used for two bodies, and of a stop that was saved with only one of its limits |
+| The promise check in groups of 7, with drains and new keys, and under ROSCO | Every promise held |
+| 28 trials in groups of 3: backups, growth, retirement, upgrades, spares, zones and holds | 20 held. The other eight latch one turbine by pausing two of its controllers, and then demand that the rest of its group run or recover, so they say nothing beyond that step |
+| `turbines_per_controller` changed on a stored site, from 7 to 1, 1 to 7 and 7 to 5 | `tidal init` refuses. When that was got round, every host with a store refused, and the old value brought back every limit and lock |
+| Bad values of `turbines_per_controller`, and of a scenario's `link_mbit_s` | Each gets a clear error |
+| The recordings of 50 turbines that stop together | As complete as in groups of one, within 10 s where those take under 5 |
+| [SHORE-11](bugs/shore-11.md): 300 histories of up to seven faults during a library's slow shutdown | No turbine came back to power |
+| [LOOP-4](bugs/loop-4.md): 60 scenarios with export limits, both libraries, slow drives, and turbulence of up to 0.2 | Every promise held |
+
+**Not tried:** real turbines in a group, [PROOF-2](bugs/proof-2.md) beyond reading its fix, a crash inside one unit, types of turbine, automatic restarts, unsynced writes lost on real disks,
+separate machines, the console, and more than 200 turbines.
+
 ## Still not checked
 
 - That T1 fails only on a real breach, beyond two runs; of T8, the turbine's page and the installation.
