@@ -14,6 +14,15 @@ injected fault, usually of `scenarios/calm.toml`.
 
 **The protocol**
 - [groups](groups.md): one clock, one set of links and one process for up to 50 units
+- [rows](rows.md): each message as its difference from one that was acknowledged
+- [link-budgets](link-budgets.md): what a link may carry in a cycle, and how it backs off
+- [placing-groups](placing-groups.md): the hosts, names and keys of groups
+- [store-of-a-group](store-of-a-group.md): one file and one sync for fifty units
+- [containment-in-a-group](containment-in-a-group.md): keeping one unit from taking its group with it
+- [cpu-of-a-group](cpu-of-a-group.md): what a group's controller costs as a real process
+- [tests-of-groups](tests-of-groups.md): each test that went with the old links, and its successor
+- [restarts](restarts.md): stops that end by themselves
+- [turbine-types](turbine-types.md): several types of turbine in one farm
 - [groups-on-servers](groups-on-servers.md): a thousand turbines in groups on three rented servers, beside a probe
 - [prior-art](prior-art.md): what we took from TTP/C, FlexRay and TTEthernet, and what we left
 - [agreement](agreement.md): consensus without a log or elections, among replicas that forget

@@ -4,9 +4,9 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-47 are open. Of those, 2 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+49 are open. Of those, 3 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
-## Open: tried, and not fixed in full (41)
+## Open: tried, and not fixed in full (42)
 
 **Starting, moving and maintaining**
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3, LISTED-38](noise-3.md))
@@ -50,10 +50,11 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - Orders fail on a path that silently drops large datagrams ([SCALE-4](scale-4.md))
 - On busy cores, the last turbines of a station may never start ([SEED-8](seed-8.md))
 - Lanes that share a full core leave Linux less time than it demands ([SHED-2](shed-2.md))
+- A large group with many signals, or on a slow link, latches stops that the ride-through should cover ([SHOAL-2](shoal-2.md))
 - 400 turbines under ROSCO, which 3bddfc9d nearly carried, now stop without any fault ([TOLL-1](toll-1.md))
 - Five promises are weaker than in 793f886a, and are neither restored nor accepted ([WEAKER-1](weaker-1.md))
 
-## Open: not reached (6)
+## Open: not reached (7)
 
 **Found since the audit**
 - After forced starts, a unit can stay blocked as `disks_disagree` ([LISTED-27](listed-27.md))
@@ -61,6 +62,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - After three steps of a rotation without a reload, the manual's remedy fails ([QUAY-5](quay-5.md))
 - A unit stays blocked when a replica that a force passed over returns with an order ([SEED-1](seed-1.md))
 - A unit stays blocked when a disk that a force passed over returns in a power cut ([SEED-2](seed-2.md))
+- A controller's account of its replicas and their saves is under no checksum ([SHOAL-8](shoal-8.md), no test yet)
 - After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
 
 ## Fixed (932)

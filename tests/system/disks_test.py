@@ -74,7 +74,8 @@ def a_copied_library_outlasts_a_power_cut(site, client):
         subprocess.run(["diff", "--recursive", site.site / "laws", copy], check=True)
     site.switch_on()
     client.wait_for_service()
-    for turbine in 0, 1:  # a library that was running has lost its state, and no other fault will do
+    # A library that was running has lost its state, and no other fault will do.
+    for turbine in 0, 1:
         row = client.read(f"/turbines/{turbine}")
         assert row["law"] == "mine" and row.get("law_fault") in (None, "state_lost"), row
         if "law_fault" in row:
