@@ -15,7 +15,7 @@ LEARNER = 3
 
 class LogCase(unittest.TestCase):
     def setUp(self):
-        self.log = SampleLog(50, RUN.incarnation, saved_by=0)
+        self.log = SampleLog(50, RUN.incarnation, saved_by=0, tag=7)
         self.entry_bytes, self.may_ride_through = 40, False
         self.log.append(100, b"", False)
 
@@ -115,7 +115,8 @@ class EntryTest(LogCase):
         [(_, sample)] = self.log.messages_for(0, b"")
         earlier = struct.pack("<?Q", True, 1) + frames.pack_bytes(self.log.entries[1])
         no_preface = frames.pack_optional(None)
-        self.assertTrue(sample.endswith(earlier + frames.NO_MEASUREMENTS + no_preface))
+        tag = struct.pack("<I", 7)
+        self.assertTrue(sample.endswith(earlier + frames.NO_MEASUREMENTS + no_preface + tag))
 
     def test_a_backlog_has_32_entries_or_three_frames_at_most(self):
         self.pass_cycles(50)

@@ -18,6 +18,7 @@ CONFIG = {
     "drift_ppm": 200,
     "horizon_cycles": 0,
     "ride_through_ns": 50 * CYCLE_NS,
+    "type": "0",
 }
 LAST = 200
 HEADER = mock.Mock(incarnation=9, to_unit=0, time_ns=0, state=frames.SYNCHRONIZED)
