@@ -772,7 +772,7 @@ None of these gave a wrong command or lost a saved order. The rig sends rows sin
 | What was tried | Result |
 |---|---|
 | About 1,000 random scenarios in groups of 2, 3 and 7: leaps, spares, drains, growth, retirement, lost rows, flipped bits, every kind of disk, two networks and deputies. Sixty ran under ROSCO or the example library | Only the faults above, and two flags for stale disks that were as good as empty. One of those shows at 2826b930 too |
-| Five runs of the outside audit, with 100 turbines in groups of 50, 21 in groups of 7, and 8 in groups of one: 72,000 calls under 126 faults, with damaged disks in four | The unit that never ran again. Other flags were of keys that had gone with every gateway's disk, of a key that the load used for two bodies, and of a stop that was saved with only one of its limits |
+| Five runs of the outside audit, with 100 turbines in groups of 50, 21 in groups of 7, and 8 in groups of one: 72,000 calls under 126 faults, with damaged disks in four | The unit that never ran again. We put the other flags down to keys that had gone with every gateway's disk, a key that the load used for two bodies, and a stop that was saved with only one of its limits |
 | The promise check in groups of 7, with drains and new keys, and under ROSCO | Every promise held |
 | 28 trials in groups of 3: backups, growth, retirement, upgrades, spares, zones and holds | 20 held. The other eight latch one turbine by pausing two of its controllers, and then demand that the rest of its group run or recover, so they say nothing beyond that step |
 | `turbines_per_controller` changed on a stored site, from 7 to 1, 1 to 7 and 7 to 5 | `tidal init` refuses. When that was got round, every host with a store refused, and the old value brought back every limit and lock |
