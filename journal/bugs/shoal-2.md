@@ -4,7 +4,7 @@
 
 **Found by:** an independent test of groups in the simulator.
 
-**Showed:** A group of 50 with 64 inputs was cut off from its controllers for 400 ms, and 12 turbines latched. None did after 350 ms, or in groups of one.
+**Showed:** A group of 50 with 64 inputs was cut off from its controllers for 420 ms, and 28 turbines latched. None did after 400 ms, or in groups of one.
 With the standard signals on a link of 17 Mbit/s, where the plan asks for 14.4, a cut of 450 ms latched 30, and one of 400 ms none.
 With 64 inputs even a group of one latches after 450 ms, as it does at 2826b930.
 
