@@ -45,7 +45,7 @@ These were measured as each was added, so they include what came before.
 
 - **A gap at the receiver is no loss.** Frames of one wake overtake each other, so every start turned copies on for 30 s. An outage is no reason for copies either, since
   they would have been lost with it. A link now counts only a frame that is missing although the next one arrived.
-- **A budget alone did not end the collapse.** On 1.7 times the calm rate, eight of ten scenarios still latched all 50, because the budget is four times the calm traffic.
+- **A budget alone did not end the collapse.** On 1.7 times the calm rate, seven of eight faults still latched all 50, because the budget is five times the calm traffic.
   Hence `congestion.hpp`.
 - **Jitter looked like a queue.** With 3 ms of it and a dead host, the first rule turned copies off and made 104 stops. The threshold now grows with the jitter.
 - **Samples carried traffic that no budget saw.** They held resent entries, and a stopped turbine's recording for as long as it stayed stopped, which doubled them. In a group,
