@@ -26,11 +26,13 @@ Header = namedtuple(
 ROW_PREFIX = struct.Struct("<HH")  # the unit, and the size of the rest of the row
 ROW_HEAD = "BQq?Q3HB"  # from the format to the kind of message
 
-LONGEST_NOTE_BYTES = 640
+LONGEST_NOTE_BYTES = 636
 MOST_LOCKS = 6
 NONE_SUSPECT = 0
 NO_MEASUREMENTS = b"\0\0"
 NO_TEST = b"\0"  # its rotor is a model, which needs no proof test
+NO_HARMLESS_STOP = b"\0"  # so each of its latched stops waits for a person
+NO_ALARM = bytes(3)  # nor any warning
 LOCKS_HEAD = struct.Struct("<?QB")
 Locks = namedtuple("Locks", "changed holders")
 NEVER_LOCKED = Locks(0, ())
@@ -179,6 +181,8 @@ class Reader:
         [law_may_hold_stop] = self.take("?")
         if self.is_present():
             self.take("Q")  # the last proof test
+        if self.is_present():
+            self.take("Q?")  # the verdict on a harmless stop
         return Ballot(*command, seated, learner, law_may_hold_stop, *self.take("QQ"))
 
     def locks(self):
@@ -217,7 +221,7 @@ def pack_entry_start(cycle, measurements, fence):
 def pack_sample_start(cycle, measurements, fence, hears, disk_failing):
     """A sample, up to what it says of the log."""
     start = struct.pack(
-        "<Q5iBQQBBQB?2xQQ3??IIIQ",
+        "<Q5iBQQBBQB?3xQQ3??IIIQ",
         cycle,
         *measurements,
         NONE_SUSPECT,
@@ -245,4 +249,4 @@ def pack_sample_start(cycle, measurements, fence, hears, disk_failing):
         False,  # retained proof
         fence.run.law_may_hold_stop,
     )
-    return start + pack_locks(fence.locks) + end + NO_TEST
+    return start + pack_locks(fence.locks) + end + NO_TEST + NO_ALARM

@@ -263,13 +263,15 @@ std::string turbine_config_json(TurbineId turbine, const Schedule& schedule, con
       {"turbine", turbine},
       {"address", to_string(node_config.address)},
       {"schedule", fmt::format("{:016x}", static_cast<std::uint64_t>(node_config.schedule))},
+      {"type", fmt::format("{:08x}", static_cast<std::uint32_t>(node_config.type))},
       {"cycle_ns", timing.cycle.count()},
       {"phase_ns", node_config.timetable.phase.count()},
       {"slot_ns", timing.slot.count()},
       {"clock_bound_ns", timing.clock_bound.count()},
       {"drift_ppm", timing.drift_ppm},
       {"horizon_cycles", timing.horizon_cycles},
-      {"ride_through_ns", timing.ride_through.count()}};
+      {"ride_through_ns", timing.ride_through.count()},
+      {"restarts", timing.restart.has_value()}};
   const auto add_second_address = [&](nlohmann::ordered_json& node, Address first) {
     if (const auto second = schedule.on_network(first, 1)) {
       node["second_address"] = to_string(*second);

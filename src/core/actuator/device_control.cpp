@@ -63,7 +63,9 @@ std::optional<Demand> DeviceControl::advance_test(Duration cycle) {
 std::optional<OutputCounts> DeviceControl::advance(Duration cycle, const Demand& demand) {
   paused_ = paused_ ? *paused_ + cycle : 0ns;
   energy_j_ += power_w_ * in_s(cycle);
-  if (const std::optional<Demand> turning = advance_test(cycle)) {
+  const std::optional<Demand> turning = advance_test(cycle);
+  instruments_.set_turned_for_test(turning.has_value());
+  if (turning) {
     // However the test ends, the device then stops the rotor by itself, as it does after a pause.
     handover_.on_long_pause();
     is_running_ = false;

@@ -1,5 +1,7 @@
 #include "core/schedule/link_budget.hpp"
 
+#include <algorithm>
+
 namespace tidal {
 namespace {
 
@@ -45,8 +47,21 @@ LinkBudget operator+(LinkBudget one, LinkBudget other) {
   return {one.bytes + other.bytes, static_cast<std::uint16_t>(one.datagrams + other.datagrams)};
 }
 
+// Any unit of a group may come to be of the type with the most signals.
 std::size_t inputs_sent(const ArrayConfig& config) {
-  return config.signals.empty() ? 0 : config.signals.all_inputs();
+  std::size_t most = 0;
+  for (const TurbineType& type : config.types.all) {
+    if (!type.signals.empty()) most = std::max(most, type.signals.all_inputs());
+  }
+  return most;
+}
+
+std::size_t outputs_sent(const ArrayConfig& config) {
+  std::size_t most = 0;
+  for (const TurbineType& type : config.types.all) {
+    most = std::max(most, type.signals.outputs.size());
+  }
+  return most;
 }
 
 }  // namespace
@@ -54,7 +69,7 @@ std::size_t inputs_sent(const ArrayConfig& config) {
 LinkBudget link_budget(const ArrayConfig& config, TurbineId units, NodeId from, NodeId to) {
   if (units <= 1) return {};
   const std::size_t inputs = inputs_sent(config) * bytes_per_input;
-  const std::size_t outputs = config.signals.outputs.size() * bytes_per_output;
+  const std::size_t outputs = outputs_sent(config) * bytes_per_output;
   if (from.is_turbine()) {
     // Samples that are a little longer than usual spill into another frame.
     const LinkBudget samples = rows_of(units * (sample_row_bytes + inputs)) + LinkBudget{0, 1};
@@ -82,7 +97,7 @@ LinkLoad load_to_allow(const ArrayConfig& config, TurbineId units, NodeId from, 
   };
   if (units == 0) return frames(frame_overhead_bytes, 1.0 / limits::distant_period_cycles);
   const std::size_t inputs = inputs_sent(config) * bytes_per_input;
-  const std::size_t outputs = config.signals.outputs.size() * bytes_per_output;
+  const std::size_t outputs = outputs_sent(config) * bytes_per_output;
   if (from.is_turbine()) return frames(whole_sample_bytes + inputs, 2);
   if (to.is_turbine()) return frames(whole_vote_bytes + outputs, 2);
   if (from.is_replica() && to.is_replica()) return frames(whole_heartbeat_bytes, 1);

@@ -50,12 +50,15 @@ class Instruments {
   // The last proof test that the turbine's disk knows was begun.
   void set_last_test(TestNumber number) { last_test_ = number; }
   [[nodiscard]] TestNumber last_test() const { return last_test_; }
+  void set_turned_for_test(bool is_turned) { is_turned_for_test_ = is_turned; }
+  [[nodiscard]] bool is_turned_for_test() const { return is_turned_for_test_; }
   void excuse(std::optional<std::uint8_t> channel) { monitor_.excuse(channel); }
 
-  // These four are as of the last `read`.
+  // These five are as of the last `read`.
   [[nodiscard]] std::uint32_t faults() const { return faults_; }  // a bit for each
   [[nodiscard]] const ProofReadings& proof_readings() const { return proof_readings_; }
   [[nodiscard]] const std::optional<SensorAlarm>& alarm() const { return alarm_; }
+  [[nodiscard]] StopReason warning() const { return warning_; }
   [[nodiscard]] const PackedMeasurements& measurements() const { return measurements_; }
 
   [[nodiscard]] const SignalSet& signals() const { return monitor_.signals(); }
@@ -70,7 +73,9 @@ class Instruments {
   Duration since_read_{};
   std::optional<std::int32_t> good_flow_mm_s_;
   std::optional<SensorAlarm> alarm_;
+  StopReason warning_;
   bool is_tested_ = true;
+  bool is_turned_for_test_ = false;
   TestNumber last_test_;
   ProofReadings proof_readings_;
   std::uint32_t faults_ = 0;

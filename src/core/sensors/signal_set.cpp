@@ -16,6 +16,11 @@ const std::string& SignalSet::channel_name(std::size_t channel) const {
   return input != nullptr ? input->name : fault_at(channel).name;
 }
 
+StopClass SignalSet::stop_class(std::size_t channel) const {
+  const InputSignal* input = input_at(channel);
+  return input != nullptr ? input->stop_class : fault_at(channel).stop_class;
+}
+
 Duration SignalSet::stale_after(std::size_t channel) const {
   const InputSignal* input = input_at(channel);
   return input != nullptr ? input->stale_after : fault_at(channel).stale_after;
@@ -67,7 +72,7 @@ void add_stuck_rules(std::vector<InputSignal>& inputs, const Ratings& rated) {
 }  // namespace
 
 SignalSet standard_signals(const Ratings& ratings) {
-  const double fastest_flow = 3 * Ratings::cut_out_m_s;
+  const double fastest_flow = 3 * ratings.cut_out_m_s;
   const double speed = ratings.speed_rad_s();
   const double power = ratings.power_w;
   SignalSet signals{.ratings = ratings};

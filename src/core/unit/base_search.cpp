@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "core/unit/automatic_restart.hpp"
 #include "core/unit/membership.hpp"
 #include "core/unit/seal.hpp"
 #include "core/unit/setpoint_state.hpp"
@@ -20,7 +21,7 @@ constexpr int report_lifetime_wakes = 20;
 constexpr int wakes_per_turn = 3;
 
 // What sets one base apart from every other, since incarnations are random.
-struct Origin {
+struct NonceOrigin {
   LogRun run;
   Incarnation author{};
   Cycle cycle;
@@ -313,7 +314,7 @@ bool BaseSearch::is_its_turn(const Outlook& replica) {
 }
 
 Hash BaseSearch::unique(const Outlook& replica) const {
-  return hash_of(Origin{run_, replica.links.incarnation(), replica.cycle});
+  return hash_of(NonceOrigin{run_, replica.links.incarnation(), replica.cycle});
 }
 
 // A unit that has since saved another run has dealt with the latch, perhaps unseen by the reporter.
@@ -465,6 +466,9 @@ void BaseSearch::start_cold(const ColdStartTally& tally, const Outlook& replica,
   // A unit that has never run starts with the first law of its build.
   if (configuration.law == Hash{}) configuration.law = replica.build.laws.front();
   GroundState state = tally.initial_state(configuration, unique(replica));
+  const Timing& timing = replica.topology.timetable.timing;
+  redate_restarts(state.setpoint_state, state.cycle, timing.cycle);
+  if (forced && timing.restart) spend_restarts(state.setpoint_state, state.cycle);
   if (holds_for_locks_ && !replica.topology.gateways.empty()) begin_hold(state.setpoint_state.seal);
   end_move(state, replica);
   adopt(state, replica);

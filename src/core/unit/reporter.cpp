@@ -56,6 +56,12 @@ void Reporter::on_recorded(const SignalValues& values) {
   if (!signals_.recorded.full()) signals_.recorded.push_back(values);
 }
 
+// The signals that came just before that sample would be misread too.
+void Reporter::on_other_type() {
+  has_heard_other_type_ = true;
+  signals_.recorded.clear();
+}
+
 bool Reporter::is_report_due(const Outlook& replica) {
   return staggered_cycle(replica) % limits::report_period_cycles == 0;
 }
@@ -74,7 +80,7 @@ static void post_signals(const Recipients& to, const SignalReport& report, Outbo
 }
 
 void post_report(const Recipients& to, const Report& report, Outbox& outbox) {
-  constexpr std::size_t entries_that_fit = 7;
+  constexpr std::size_t entries_that_fit = 6;
   constexpr std::size_t other_entries = decltype(report.recorded)::capacity - entries_that_fit;
   static_assert(max_encoded_bytes<Report>() - other_entries * max_encoded_bytes<BlackBoxEntry>() <=
                 message_bytes);
@@ -129,6 +135,9 @@ void Reporter::send_reports(const Outlook& replica, const DecidedSummary& decide
       .relatched = persister.state().relatched,
       .released = {stop_id_of(persister.state().in_force.released_stop)},
       .asks_for_check = {standing.asks_for_check},
+      .last_automatic_restart = persister.state().last_automatic_restart,
+      .type = replica.topology.type,
+      .hears_other_type = std::exchange(has_heard_other_type_, false),
       .recorded = black_box_entries_};
   post_report(replica.topology.gateways, report, outbox);
   black_box_entries_.clear();

@@ -20,10 +20,13 @@ EnergyRecorder::EnergyRecorder(const ArrayView& array, EventLoop& loop,
     : array_(array),
       loop_(loop),
       ledger_(ledger),
-      log_(folder.empty() ? folder : folder / "energy.db",
-           {array.ratings(), array.cycle_length(), 2 * array.stale_after() + reading_period}),
+      log_(
+          folder.empty() ? folder : folder / "energy.db",
+          {array.widest_ratings(), array.cycle_length(), 2 * array.stale_after() + reading_period}),
       worker_(loop),
-      syncer_(loop) {}
+      syncer_(loop) {
+  log_.follow(*types_);
+}
 
 void EnergyRecorder::advance() {
   const LocalTime now = loop_.now();
@@ -35,11 +38,14 @@ void EnergyRecorder::advance() {
   }
   follow_wall_clock(now);
   note_retirements();
+  if (std::exchange(types_, array_.shared_types()) != array_.shared_types()) {
+    worker_.run([this, types = types_] { log_.follow(*types); }, [] {}, [](const std::string&) {});
+  }
   const ClockReadings clocks{
       .local = now, .utc = utc_of(now), .cycle_length = array_.cycle_length()};
   readers_.resize(array_.turbines());
   for (TurbineId id = 0; id < array_.turbines(); ++id) {
-    const auto reading = readers_[id].read(array_.turbine(id, now), array_.ratings(), clocks);
+    const auto reading = readers_[id].read(array_.turbine(id, now), array_.types().of(id), clocks);
     if (reading) unwritten_[id].push_back(*reading);
   }
   if (now >= write_due_) write();

@@ -308,7 +308,8 @@ enum class RandomStream : std::uint8_t {
   lasting_faults,
   whole_gateways,
   wiring,
-  groups
+  groups,
+  restarts
 };
 Random random_for(const Scenario& scenario, RandomStream stream);
 

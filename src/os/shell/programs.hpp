@@ -39,8 +39,8 @@ struct ControllerArgs {
   std::uint8_t disk_turn = 0;  // staggers saves: see assign_disk_turns
   std::uint32_t site_id = 0;
   MemoryWindow mailbox;
-  std::string laws_folder;  // these two are as in a LaunchPlan
-  Hash first_law{};
+  std::string laws_folder;       // as in a LaunchPlan
+  std::vector<Hash> first_laws;  // of each of the units, if it has never run
 };
 
 struct MailboxArgs {
@@ -71,7 +71,7 @@ struct PlantArgs {
   Cycle first_cycle;
   std::size_t first_count = 0;  // of turbines, before any was retired; it fixes the store's size
   std::string config_folder;    // from which a real plant's maps were read
-  SignalCatalog signals;
+  TurbineTypes types;
   std::map<std::string, std::string> map_files;  // see turbine/setup/pinned_maps.hpp
 };
 
@@ -86,7 +86,7 @@ struct SavedTurbine {
 // The room in each slot of a plant's store. It includes slack, so that a new format can add fields
 // without moving the slots.
 constexpr std::size_t plant_store_bytes(std::size_t turbines) {
-  constexpr std::size_t bytes_per_turbine = 160;
+  constexpr std::size_t bytes_per_turbine = 192;
   static_assert(max_encoded_bytes<SavedTurbine>() <= bytes_per_turbine);
   return sizeof(std::size_t) + turbines * bytes_per_turbine;
 }

@@ -8,7 +8,9 @@
 #include <set>
 
 #include "config/signal_sections.hpp"
+#include "config/type_sections.hpp"
 #include "turbine/setup/protection.hpp"
+#include "turbine/setup/stop_classes.hpp"
 
 namespace tidal {
 namespace {
@@ -81,6 +83,7 @@ Duration usual_stale_after(Duration update, Duration poll) {
 void read_fault(TomlTable& section, TurbineFault& fault, Duration poll) {
   fault.stale_after = read_milliseconds(section, "stale_after_ms", 2 * poll, longest_stale,
                                         usual_stale_after(0ns, poll));
+  fault.stop_class = read_stop_class(section, fault.name, fault.name == overspeed_switch_name);
 }
 
 void read_input(TomlTable& section, InputSignal& input, bool is_standard, Duration poll) {
@@ -92,6 +95,9 @@ void read_input(TomlTable& section, InputSignal& input, bool is_standard, Durati
   input.update = read_milliseconds(section, "update_ms", 1ms, longest_stale / 3, input.update);
   input.stale_after = read_milliseconds(section, "stale_after_ms", 2 * poll, longest_stale,
                                         usual_stale_after(input.update, poll));
+  // A library is not called while an input that has a DISCON record is bad.
+  input.stop_class =
+      read_stop_class(section, input.name, is_standard || required_unit(input.name).has_value());
 }
 
 void read_stuck_after(TomlTable& section, InputSignal& input, Duration poll) {
@@ -187,16 +193,8 @@ void read_protection(TomlTable& root, SignalDeclarations& declared, Duration pol
   declared.channel_sections.insert(declared.channel_sections.end(), {second, overspeed});
 }
 
-Ratings read_ratings(TomlTable section) {
-  Ratings ratings;
-  for_each_rating(ratings, [&]<typename T>(const char* key, T& field, T least, T most) {
-    if constexpr (std::is_integral_v<T>) {
-      field = static_cast<T>(section.integer(key, least, most, field));
-    } else {
-      field = section.number(key, least, most, field);
-    }
-  });
-  section.refuse_other_keys();
+Ratings read_map_ratings(TomlTable section) {
+  const Ratings ratings = read_ratings(section);
   // By default the laws have the gains for a quick drive, under which a slow one swings the rotor.
   if (!section.has("pitch_bandwidth_hz")) {
     section.refuse("pitch_bandwidth_hz",
@@ -214,7 +212,7 @@ Duration read_milliseconds(TomlTable& section, std::string_view key, Duration le
 
 SignalDeclarations read_declarations(TomlTable& root, Duration poll) {
   require_protection(root);
-  const Ratings ratings = read_ratings(root.table("ratings"));
+  const Ratings ratings = read_map_ratings(root.table("ratings"));
   SignalSet signals = standard_signals(ratings);
   std::set<std::string> taken{"heartbeat", "scan_counter"};
   for (const InputSignal& input : signals.inputs) taken.insert(input.name);
@@ -228,6 +226,7 @@ SignalDeclarations read_declarations(TomlTable& root, Duration poll) {
     TomlTable& section = channels[index] ? *channels[index] : empty;
     read_input(section, signals.inputs[index], index < standard_input::count, poll);
     read_stuck_after(section, signals.inputs[index], poll);
+    read_thresholds(section, signals.inputs[index]);
   }
   for (std::size_t index = 0; index < channels.size(); ++index) {
     if (channels[index]) read_cross_check(*channels[index], signals.inputs, index);
