@@ -88,7 +88,7 @@ class Channel {
   RowList& rows(RowClass row_class) { return rows_[static_cast<std::size_t>(row_class)]; }
   std::optional<FilledFrame> fill(RowClass first, RowClass last, const Sending& sending,
                                   PayloadRoom& room);
-  bool pack(RowList& list, Packing& packing, const Sending& sending);
+  static bool pack(RowList& list, Packing& packing, const Sending& sending);
   std::optional<FilledFrame> next_bulk(const Sending& sending, PayloadRoom& room);
   std::optional<FilledFrame> next_search(const Sending& sending, PayloadRoom& room);
   void pace_backlogs(const Sending& sending);

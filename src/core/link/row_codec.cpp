@@ -26,8 +26,8 @@ struct RowLead {
 
   [[nodiscard]] std::byte packed() const {
     return static_cast<std::byte>(context | static_cast<unsigned>(unit) << 2U |
-                                  static_cast<unsigned>(places) << 4U | unsigned{has_shape} << 6U |
-                                  unsigned{is_offered} << 7U);
+                                  static_cast<unsigned>(places) << 4U |
+                                  (has_shape ? 1U : 0U) << 6U | (is_offered ? 1U : 0U) << 7U);
   }
   static RowLead unpacked(unsigned bits) {
     return {bits & 3U, static_cast<UnitIs>(bits >> 2U & 3U), static_cast<Places>(bits >> 4U & 3U),
