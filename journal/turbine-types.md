@@ -28,6 +28,18 @@ new one on another thread, and puts it back once its state is saved. The new one
 At first the new turbine was given the old one's proof only in memory, as after a crash. Its unit could not tell that no cycle was
 unaccounted for, and leapt an hour ahead of the array. That was safe, but `tidal check` showed a skew of 3,600 s. It now also gets the final state, as after a clean stop.
 
+## At 1,000 turbines
+
+This is one run of `tidal up`, in groups of 50 on three hosts, on four cores of a busy machine. Those cores could not hold a cycle of 10 ms: every turbine
+stopped in our one try, and we did not note whether that came before the edit. So the cycle was 50 ms. The times run from saving the config, and were polled every 0.2 s.
+
+| Change | Commanded again, by three replicas | Cycles that the others missed |
+|---|---|---|
+| One turbine becomes 1.5 MW | 2.5 s | 0 |
+| 300 become 5 MW | 2.7 s | 0 |
+
+`tidal curtail 60` then took 0.5 s for all three types.
+
 ## What scales, and what does not
 
 - The shipped laws' flows and the simulated sea scale with the cut-out. Their ramps scale above 3 MW, so that the quickest sheds any load in 20 s.

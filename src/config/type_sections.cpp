@@ -210,7 +210,8 @@ std::string to_toml(const TurbineTypes& types) {
 std::vector<std::pair<TurbineId, TurbineId>> rows_of_type(const TurbineTypes& types,
                                                           std::size_t index, std::size_t count) {
   std::vector<std::pair<TurbineId, TurbineId>> rows;
-  for (TurbineId turbine = 0; turbine < count; ++turbine) {
+  for (std::size_t number = 0; number < count; ++number) {
+    const auto turbine = static_cast<TurbineId>(number);
     if (types.index_of(turbine) != index) continue;
     if (rows.empty() || rows.back().second + 1 != turbine) rows.emplace_back(turbine, turbine);
     rows.back().second = turbine;

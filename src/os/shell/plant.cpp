@@ -265,6 +265,26 @@ void replace_retyped(const ChildContext& context, const std::map<TurbineId, Turb
   }
 }
 
+void follow_types(const ChildContext& context, const std::map<TurbineId, TurbineSlot*>& slots,
+                  Semaphore& saver) {
+  for (; !termination_requested(); sleep_until(true_now() + reload_period)) {
+    if (context.has_new_args()) replace_retyped(context, slots, saver);
+  }
+}
+
+// A failed save stops nothing. Turbines miss its confirmation, and report that.
+void save_until_ended(const HostedTurbines& turbines, PlantStore& store, MeterFile& meters,
+                      Semaphore& saver) {
+  while (!termination_requested()) {
+    saver.wait_until(true_now() + save_period);
+    if (!save(turbines, store)) {
+      sleep_until(true_now() + retry_period);
+      saver.post();
+    }
+    save_meters(turbines, meters);
+  }
+}
+
 }  // namespace
 
 void run_turbines(const ChildContext& context, const TurbineMaker& make) {
@@ -314,20 +334,8 @@ void run_turbines(const ChildContext& context, const TurbineMaker& make) {
       serve(core_and_visits.second, saver);
     });
   }
-  threads.emplace_back([&] {
-    for (; !termination_requested(); sleep_until(true_now() + reload_period)) {
-      if (context.has_new_args()) replace_retyped(context, slots, saver);
-    }
-  });
-  // From now on a failed save stops nothing. Turbines miss its confirmation, and report that.
-  while (!termination_requested()) {
-    saver.wait_until(true_now() + save_period);
-    if (!save(turbines, store)) {
-      sleep_until(true_now() + retry_period);
-      saver.post();
-    }
-    save_meters(turbines, meters);
-  }
+  threads.emplace_back([&] { follow_types(context, slots, saver); });
+  save_until_ended(turbines, store, meters, saver);
   threads.clear();
   for (HostedGroup& group : groups) group.shut_down();
   for (const auto& turbine : turbines) turbine->shut_down();
