@@ -141,7 +141,8 @@ class BadLink : protected LinkedNodes {
 
   Message draw_message(const LinkedNode& from, TurbineId unit) {
     SampleFrame sample = sample_of(unit, cycle_);
-    if (random_.chance(0.05)) fill_at_random(sample.poll.note, random_.below(640), random_);
+    if (random_.chance(0.05))
+      fill_at_random(sample.poll.note, random_.below(limits::note_bytes), random_);
     Backlog backlog{sample.run};
     switch (random_.below(40)) {
       case 0:
