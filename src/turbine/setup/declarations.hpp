@@ -10,8 +10,7 @@
 namespace tidal {
 
 // What becomes of a map whose range for a measurement is too wide to keep its register's last
-// digit. A range changes only with the whole array stopped, so a plant must go on with the one it
-// has.
+// digit. A range changes only with the turbine's type, so a plant must go on with the one it has.
 enum class RoundedInputs : std::uint8_t { refused, warned_of };
 
 struct SignalDeclarations {
