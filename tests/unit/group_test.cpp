@@ -553,7 +553,7 @@ TEST(TwoHostsInOneSeat, CountAsOneClockUntilTheOneThatIsReadFallsSilentOrLosesTh
   SeatClocks clocks;
   std::set<HostId> holders{1, spare};
   const auto counts = [&](HostId host, Duration at) {
-    return clocks.counts({.from = {0, 1}, .host = host}, LocalTime{at}, 10ms,
+    return clocks.counts({.from = {0, 1}, .host = host}, LocalTime{at}, Timing{},
                          [&](HostId each) { return holders.contains(each); });
   };
   EXPECT_FALSE(counts(2, 0ms));
@@ -565,6 +565,20 @@ TEST(TwoHostsInOneSeat, CountAsOneClockUntilTheOneThatIsReadFallsSilentOrLosesTh
   EXPECT_FALSE(counts(1, 141ms));
   holders.erase(spare);
   EXPECT_TRUE(counts(1, 142ms));
+}
+
+TEST(TwoHostsInOneSeat, AreReadByTheOneWhoseRoundTripsCanProveTheBound) {
+  SeatClocks clocks;
+  const auto counts = [&](HostId host, Duration at, Duration round_trip) {
+    return clocks.counts({.from = {0, 1}, .round_trip = round_trip, .host = host}, LocalTime{at},
+                         Timing{}, [](HostId each) { return each != no_host; });
+  };
+  for (Duration at{}; at <= 100ms; at += 10ms) {
+    EXPECT_TRUE(counts(1, at, 9ms));
+    EXPECT_FALSE(counts(spare, at + 1ms, 9ms));
+  }
+  EXPECT_TRUE(counts(spare, 102ms, 100us));
+  EXPECT_FALSE(counts(1, 110ms, 100us));
 }
 
 }  // namespace

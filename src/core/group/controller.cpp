@@ -272,7 +272,7 @@ Stamp Controller::stamp_of(TurbineId unit, LocalTime now) const {
 // A host that only offers itself for a seat has no part in the group's time.
 bool Controller::reads_clock_of(const Delivery& frame, LocalTime arrived) {
   if (!frame.from.is_replica() || frame.from.unit != self_.unit) return !is_idle();
-  return seat_clocks_.counts(frame, arrived, timetable_.timing.cycle, [&](HostId host) {
+  return seat_clocks_.counts(frame, arrived, timetable_.timing, [&](HostId host) {
     return std::ranges::any_of(members_, [&](const HostedReplica& member) {
       return member.is_active && member.hosts[frame.from.index] == host;
     });

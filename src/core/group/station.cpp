@@ -51,7 +51,7 @@ void Station::receive(Bytes bytes, LocalTime arrived, Duration waited) {
       return turbine->links().assignment().hosts[frame->from.index] == host;
     });
   };
-  if (seat_clocks_.counts(*frame, arrived, timetable_.timing.cycle, holds_seat))
+  if (seat_clocks_.counts(*frame, arrived, timetable_.timing, holds_seat))
     clock_.observe(*frame, arrived - waited);
 }
 
