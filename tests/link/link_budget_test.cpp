@@ -227,6 +227,21 @@ TEST(Reports, ThatDoNotFitGoFirstTheNextTime) {
   EXPECT_LE(std::ranges::max(received) - std::ranges::min(received), 1);
 }
 
+// A gateway that heard of no stop could restart none of the turbines.
+TEST(Reports, GetThroughThoughAnswersWouldUseUpTheBudget) {
+  PlannedLink link{LinkedNodes::controller(0), LinkedNodes::gateway};
+  std::set<TurbineId> reported;
+  for (int cycle = 0; cycle < 100; ++cycle) {
+    for (int order = 0; order < 300; ++order)
+      link.sender.post(first, Request{.id = RequestId{link.random.next()}});
+    for (TurbineId unit = first; unit < first + units; ++unit) link.sender.post(unit, Report{});
+    const std::vector<Row> rows = link.run_cycle();
+    if (cycle < 50) continue;
+    for (const TurbineId unit : units_with<Report>(rows)) reported.insert(unit);
+  }
+  EXPECT_THAT(reported, SizeIs(units));
+}
+
 TEST(AStop, GoesAheadOfOrdersThatUseUpTheBudget) {
   PlannedLink link{LinkedNodes::gateway, LinkedNodes::controller(0)};
   for (int cycle = 0; cycle < 30; ++cycle) {

@@ -8,6 +8,7 @@ namespace {
 
 // Samples or votes that are longer than the planner expected could take all the credit for ever.
 // A replica must still be able to catch up, so one frame is allowed after this many cycles.
+// Bulk has a count of its own, since a flood of answers must not keep reports from a gateway.
 constexpr double longest_starvation_cycles = 4;
 
 constexpr double reserved_cycles = 50;     // the usual ride-through
@@ -30,6 +31,7 @@ void LinkCredit::refill(LocalTime now, double bulk_share) {
   bulk_bytes_ =
       std::min(bulk_bytes_ + cycles * bulk_share * budget_.bytes, saved_cycles_ * budget_.bytes);
   starved_cycles_ += cycles;
+  cycles_without_bulk_ += cycles;
 }
 
 bool LinkCredit::allows(RowClass row_class) const {
@@ -37,7 +39,8 @@ bool LinkCredit::allows(RowClass row_class) const {
   if (is_bulk(row_class) && bulk_bytes_ <= 0) return false;
   if (bytes_ > 0 && datagrams_ > 0) return true;
   const double cycles_for_a_frame = frame_bytes / budget_.bytes;
-  return starved_cycles_ >= longest_starvation_cycles * std::max(cycles_for_a_frame, 1.0);
+  const double starved = is_bulk(row_class) ? cycles_without_bulk_ : starved_cycles_;
+  return starved >= longest_starvation_cycles * std::max(cycles_for_a_frame, 1.0);
 }
 
 bool LinkCredit::allows_copy(std::size_t bytes) const {
@@ -64,6 +67,7 @@ void LinkCredit::spend(std::size_t bytes, RowClass row_class) {
   if (is_bulk(row_class)) bulk_bytes_ -= static_cast<double>(bytes);
   if (row_class == RowClass::cyclic) return;
   starved_cycles_ = 0;
+  if (is_bulk(row_class)) cycles_without_bulk_ = 0;
   bytes_ = std::max(bytes_, -deepest_debt_frames * frame_bytes);
   datagrams_ = std::max(datagrams_, -deepest_debt_frames);
 }

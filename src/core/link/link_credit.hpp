@@ -39,6 +39,7 @@ class LinkCredit {
   double bulk_bytes_ = 0;
   double reserve_bytes_ = 0;
   double starved_cycles_ = 0;  // since the last frame that was not cyclic
+  double cycles_without_bulk_ = 0;
   LocalTime refilled_at_{-max_duration};
 };
 
