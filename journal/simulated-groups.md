@@ -29,6 +29,9 @@ than before groups. About five of those points are the replicas' checksums, whic
 | A replica that had missed a leap, or had been built anew, called itself synchronized an hour behind its unit. | P5, in 17 of about 1,080 runs in groups, and in seed 12247 at groups of one | A replica now needs fresh rows that confirm its lead: `core/group/lead_proof.hpp`. |
 | On a link of 1.7 times the calm traffic, a cold start never ended, and 30 ms of loss could latch all 50 turbines. | `AStationsLink.*` | Links back off when they queue. |
 | Three replicas each voted for a base of their own, for ever, and no offer was sent. | 3 of about 500 runs in groups | A search now gets as many frames as its first unit needs. |
+| While a group's units were on two hosts for one seat, a node read the clock of the one with a slow link, and fell silent. | 1 of 3,000 runs in groups | A node changes to the host whose round trips can prove the bound. |
+| Under 2,500 orders a second, answers kept a group's reports from its gateways for seconds. | 1 of those 3,000 | Reports get a frame in every few cycles. The orders still queue, which is open. |
+| Two replicas that were built anew together confirmed each other's lack of a lead. | 1 of those 3,000 | Replicas have since come to save their lead. A test of this passed without any further change, so none was made. |
 | The simulated lanes of a core did not keep one order or rest together, as real ones do. | [SEED-6](bugs/seed-6.md), [SEED-8](bugs/seed-8.md) | They take the real lane's steps. SEED-6 showed just before that change, and not after it. |
 | The array's skew after a cold start had a long tail. | `Skew.AColdStartDoesNotLoseATripAtEachLink`, at 282 µs against its 270 | See below. |
 
