@@ -41,9 +41,11 @@ TEST(AGroupBesideADeadHost, LosesHardlyACycleToOnePercentOfLoss) {
 // Its receipts make each row of its search nearly a frame long.
 TEST(ABusyUnitOfAGroup, StartsAgainAfterItsPlantOrTheWholeSiteHasRestarted) {
   for (const char* target : {R"("plant")", R"(["plant", "host:all"])"}) {
-    const auto run = play(one_group_with(
-        fmt::format(R"({{at_s = 1, do = "kill", target = {}, for_ms = 100}})", target),
-        {.turbines = 2, .duration_s = 4, .setpoints_per_s = 200}));
+    Scenario scenario = one_group_with(
+        fmt::format(R"({{at_s = 2, do = "kill", target = {}, for_ms = 100}})", target),
+        {.turbines = 2, .duration_s = 5, .setpoints_per_s = 400});
+    scenario.operators.variety = 0.5;
+    const auto run = play(scenario);
     EXPECT_TRUE(run.report.recovered()) << summarize(run);
   }
 }
