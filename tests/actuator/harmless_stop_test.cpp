@@ -45,7 +45,7 @@ class AHarmlessStop : public ActuatorTest {
 TEST_F(AHarmlessStop, EndsOnTheUnitsGrantOfItsOwnName) {
   for (const auto& [first_name, first] : harmless) {
     for (const auto& [second_name, second] : harmless) {
-      SCOPED_TRACE(first_name + ", then " + second_name);
+      SCOPED_TRACE(testing::Message() << first_name << ", then " << second_name);
       begin_running();
       first();
       second();
@@ -88,7 +88,7 @@ TEST_F(AHarmlessStop, NeedsAPersonForGoodAfterARefusalAColdStartOrARestartOfTheP
       {"a restart of the plant", [&] { boot(timing, latch()); }}};
   for (const auto& [cause_name, cause] : harmless) {
     for (const auto& [name, event] : events) {
-      SCOPED_TRACE(cause_name + ", then " + name);
+      SCOPED_TRACE(testing::Message() << cause_name << ", then " << name);
       begin_running();
       cause();
       event();
