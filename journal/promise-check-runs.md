@@ -748,7 +748,7 @@ is restarted. Energy equalled the meters' across the stop, and stayed so after a
 
 **Not tried:** real turbines, libraries, the console, OPC UA, the playbooks, unsynced writes lost in a power cut, a session's 12 hours, a reboot that changes the steady clock, a real proxy, and more than 48 turbines.
 
-## Groups
+## Groups, automatic restarts and types
 
 A tester who wrote none of it read the lift of links and time into nodes, and then tried each build as it came, on four cores of a VM whose load average was about 55.
 The scripts were written for the occasion and are not kept. Scenarios that failed were cut down, and played again in groups of one and at 2826b930.
@@ -771,17 +771,21 @@ None of these gave a wrong command or lost a saved order. The rig sends rows sin
 
 | What was tried | Result |
 |---|---|
-| About 1,000 random scenarios in groups of 2, 3 and 7: leaps, spares, drains, growth, retirement, lost rows, flipped bits, every kind of disk, two networks and deputies. Sixty ran under ROSCO or the example library | Only the faults above, and two flags for stale disks that were as good as empty. One of those shows at 2826b930 too |
-| Five runs of the outside audit, with 100 turbines in groups of 50, 21 in groups of 7, and 8 in groups of one: 72,000 calls under 126 faults, with damaged disks in four | The unit that never ran again. We put the other flags down to keys that had gone with every gateway's disk, a key that the load used for two bodies, and a stop that was saved with only one of its limits |
+| About 1,100 random scenarios in groups of 2, 3 and 7: leaps, spares, drains, growth, retirement, lost rows, flipped bits, every kind of disk, two networks and deputies. Sixty ran under ROSCO or the example library | Only the faults above, and two flags for stale disks that were as good as empty. One of those shows at 2826b930 too |
+| Six runs of the outside audit, with 100 turbines in groups of 50, 21 in groups of 7, and 8 in groups of one: 83,000 calls under 147 faults, with damaged disks in five. The last ran at 4ffae517, and raised no flag | The unit that never ran again. We put the other flags down to keys that had gone with every gateway's disk, a key that the load used for two bodies, and a stop that was saved with only one of its limits |
 | The promise check in groups of 7, with drains and new keys, and under ROSCO | Every promise held |
 | 28 trials in groups of 3: backups, growth, retirement, upgrades, spares, zones and holds | 20 held. The other eight latch one turbine by pausing two of its controllers, and then demand that the rest of its group run or recover, so they say nothing beyond that step |
 | `turbines_per_controller` changed on a stored site, from 7 to 1, 1 to 7 and 7 to 5 | `tidal init` refuses. When that was got round, every host with a store refused, and the old value brought back every limit and lock |
 | Bad values of `turbines_per_controller`, and of a scenario's `link_mbit_s` | Each gets a clear error |
 | The recordings of 50 turbines that stop together | As complete as in groups of one, within 10 s where those take under 5 |
-| [SHORE-11](bugs/shore-11.md): 300 histories of up to seven faults during a library's slow shutdown | No turbine came back to power |
+| [SHORE-11](bugs/shore-11.md): 300 histories of up to seven faults during a library's slow shutdown, and 120 more with `[restart]` | No turbine came back to power |
 | [LOOP-4](bugs/loop-4.md): 60 scenarios with export limits, both libraries, slow drives, and turbulence of up to 0.2 | Every promise held |
+| `[restart]`: 200 histories of seven stops amid power cuts, locks and bad disks | No turbine restarted more often than its day's count, which 153 reached |
+| `[restart]`: about 130 scenarios with sensors' faults, locks, operators' stops and clock steps. A third had whole gateways, and so only their oracle | One flag, of an order that applied twice across a cold start which lost unsynced writes. It shows at 2826b930 too, and we did not trace it. An order that was never acknowledged may be lost and sent again |
+| Four turbines retyped on real processes with `[restart]`, while a host was dead and then came back with the old config. They were retyped again, with a power cut in mid-reload | Each kept its lock, stop and limits, and none ended the retype's stop by itself. Limits above the new rating are shown and obeyed as that rating, and return with the old type |
+| About 50 odd or bad values in `[[type]]` and `[restart]` | Each bad one is refused with its line. `tidal plan` does not look up a type's `law` |
 
-**Not tried:** real turbines in a group, [PROOF-2](bugs/proof-2.md) beyond reading its fix, a crash inside one unit, types of turbine, automatic restarts, unsynced writes lost on real disks,
+**Not tried:** real turbines in a group, [PROOF-2](bugs/proof-2.md) beyond reading its fix, a crash inside one unit, classes and thresholds in a map, a retype of a real turbine or under a library, unsynced writes lost on real disks,
 separate machines, the console, and more than 200 turbines.
 
 ## Still not checked
