@@ -43,6 +43,48 @@ housekeeping needs more than its fifth of a machine, so the core plan now counts
 after the return, when all three hosts were late alike. At 15 µs, 9,000 replicas need all of the 13 cores that they had, so we take that for the cause, but have not proved it.
 The gateways also fell behind at these sizes, on five cores, and answered few orders.
 
+## On a quiet machine
+
+These are all the runs behind [the published figures](../docs/performance.md#groups), which give the commands. The two builds took turns on a 32-core AMD EPYC VM that ran
+nothing else. The release ran the same files without `turbines_per_controller`, and reports no peaks.
+
+| Drill | Build | Seed | Cores: controllers, plant, gateways | Bytes, datagrams | Their peaks | Unserved per million, longest gap | Stops, latched | Rejoin, p99, ms | In effect, p99, ms | Setpoints saved | Withheld, s | Broken |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1,000, calm | 2826b930 | 9101 | 17.57; 2.55; 1.37 | 1,573; 1.79 |  | 803; 4 | 0; 0 |  | 108 | 1,556 | 9.1 | none |
+|  |  | 9102 | 15.92; 2.22; 1.23 | 1,566; 1.76 |  | 0; 0 | 0; 0 |  | 60 | 1,573 | 0.1 | none |
+|  |  | 9103 | 15.02; 2.10; 1.12 | 1,556; 1.76 |  | 0; 0 | 0; 0 |  | 45 | 1,591 | 0.1 | none |
+| 1,000, calm | 2ba58652 | 9101 | 4.25; 1.19; 1.24 | 159; 0.24 | 214; 0.36 | 0; 0 | 0; 0 |  | 28 | 1,556 | 0.1 | none |
+|  |  | 9102 | 3.99; 1.13; 1.16 | 159; 0.24 | 217; 0.38 | 0; 0 | 0; 0 |  | 27 | 1,573 | 0.1 | none |
+|  |  | 9103 | 3.63; 0.99; 1.05 | 160; 0.24 | 205; 0.36 | 0; 0 | 0; 0 |  | 27 | 1,591 | 0.0 | none |
+| 1,000, host returns | 2826b930 | 9101 | 16.21; 2.76; 1.30 | 1,693; 1.89 |  | 2,964; 17 | 144; 0 | 1,892 | 719 | 1,300 | 7.3 | P4, P7 |
+|  |  | 9102 | 13.60; 2.23; 1.03 | 1,603; 1.78 |  | 0; 0 | 0; 0 | 1,062 | 298 | 1,573 | 0.1 | none |
+|  |  | 9103 | 13.37; 2.23; 1.04 | 1,666; 1.85 |  | 17; 1 | 0; 0 | 1,203 | 261 | 1,591 | 0.1 | P7 |
+| 1,000, host returns | 2ba58652 | 9101 | 3.77; 1.16; 1.25 | 172; 0.25 | 240; 0.37 | 0; 0 | 0; 0 | 156 | 30 | 1,556 | 0.1 | none |
+|  |  | 9102 | 3.52; 1.07; 1.11 | 172; 0.25 | 233; 0.38 | 0; 0 | 0; 0 | 160 | 39 | 1,573 | 0.1 | none |
+|  |  | 9103 | 3.09; 0.92; 1.00 | 172; 0.25 | 237; 0.37 | 0; 0 | 0; 0 | 164 | 26 | 1,591 | 0.0 | none |
+| 400, calm | 2826b930 | 9101 | 6.46; 0.93; 0.55 | 1,513; 1.50 |  | 0; 0 | 0; 0 |  | 25 | 581 | 0.1 | none |
+|  |  | 9102 | 5.61; 0.80; 0.48 | 1,510; 1.49 |  | 0; 0 | 0; 0 |  | 24 | 623 | 0.1 | none |
+|  |  | 9103 | 5.07; 0.69; 0.46 | 1,532; 1.49 |  | 0; 0 | 0; 0 |  | 25 | 676 | 0.0 | none |
+| 400, calm | 2ba58652 | 9101 | 1.60; 0.46; 0.55 | 159; 0.24 | 223; 0.37 | 0; 0 | 0; 0 |  | 25 | 581 | 0.0 | none |
+|  |  | 9102 | 1.39; 0.38; 0.47 | 159; 0.24 | 235; 0.38 | 0; 0 | 0; 0 |  | 23 | 623 | 0.0 | none |
+|  |  | 9103 | 1.19; 0.33; 0.45 | 159; 0.24 | 239; 0.38 | 0; 0 | 0; 0 |  | 23 | 676 | 0.0 | none |
+| 400 on 40 hosts, groups of one | 2826b930 | 9101 | 10.00; 2.32; 0.94 | 2,837; 10.44 |  | 0; 0 | 0; 0 |  | 24 | 1,535 | 0.3 | none |
+|  |  | 9102 | 8.93; 2.15; 0.77 | 2,839; 10.44 |  | 0; 0 | 0; 0 |  | 23 | 1,574 | 0.1 | none |
+|  |  | 9103 | 8.15; 2.03; 0.77 | 2,839; 10.44 |  | 0; 0 | 0; 0 |  | 23 | 1,626 | 0.0 | none |
+| 400 on 40 hosts, groups of one | 2ba58652 | 9101 | 10.68; 2.56; 1.00 | 3,107; 10.44 | 5,568; 14.80 | 0; 0 | 0; 0 |  | 26 | 1,535 | 2.8 | none |
+|  |  | 9102 | 9.25; 2.26; 0.83 | 3,107; 10.44 | 5,734; 15.10 | 0; 0 | 0; 0 |  | 23 | 1,574 | 0.0 | none |
+|  |  | 9103 | 10.03; 2.50; 0.91 | 3,108; 10.44 | 5,749; 15.21 | 0; 0 | 0; 0 |  | 25 | 1,626 | 0.4 | none |
+| 4,000, host returns | 2ba58652 | 9101 | 15.64; 5.74; 2.17 | 144; 0.20 | 170; 0.33 | 90,786; 111 | 17,364; 153 | 10,444 | 4,764 | 36 | 4.3 | P4, P7 |
+|  |  | 9102 | 15.22; 5.34; 2.11 | 150; 0.21 | 180; 0.33 | 23,763; 356 | 6,480; 50 | 7,347 | 3,063 | 50 | 0.2 | P4, P7 |
+|  |  | 9103 | 15.28; 5.61; 2.00 | 152; 0.21 | 175; 0.33 | 19,498; 50 | 4,689; 0 | 6,243 | 3,460 | 102 | 0.3 | P4, P7 |
+
+- **The load was not the same at each size.** We sized two drills with `--turbines`, and noticed only afterwards that it scales the operators too. So 400 had 16 operators and
+  80 setpoints a second, and 4,000 had 160 and 800. We had meant 40 and 200. The run of 4,000 is therefore harder than the ones above, and that of 400 easier than the other drills of 400.
+  Whether this machine carries 4,000 under the lighter load is not known.
+- **The machine grew faster from round to round,** by 15 to 25% for both builds in the calm drills on three hosts. That is most of each range. Within a round, groups took 0.24 to 0.25 of the release's controller cores at 1,000 turbines.
+- **Groups of one cost more than the release:** 1.07, 1.04 and 1.23 times its cores in the three rounds, 9% more bytes, and a fifth more memory. The smaller runs above did not show that.
+- **At 4,000** the hypervisor withheld almost nothing in two runs, so it is not the cause. We did not keep the records, and have not traced the stops.
+
 ## A quota that was too small
 
 The first drill of groups, whose rows were still whole, left about the last dozen turbines of each group held for good. A lane let a controller send 64 kB in a cycle, as it had a replica,
