@@ -16,6 +16,7 @@ constexpr TurbineId first = LinkedNodes::first;
 
 std::vector<std::size_t> kinds_of(const std::vector<Row>& rows) {
   std::vector<std::size_t> kinds;
+  kinds.reserve(rows.size());
   for (const Row& row : rows) kinds.push_back(row.delivery.message.index());
   return kinds;
 }

@@ -234,17 +234,6 @@ void Gateway::read(const Delivery& delivery, LocalTime arrived, SilentNetworks s
   } else if (const auto* sealed = std::get_if<SavedSeal>(&delivery.message)) {
     view_.observe(delivery.from.unit, sealed->state.values, arrived, /*is_deciding=*/false);
     if (is_in_order(sealed->state.values)) witness_.on_saved(delivery.from, sealed->state);
-  } else if (const auto* report = std::get_if<Report>(&delivery.message)) {
-    if (!names_only_replicas(report->membership)) return;
-    view_.observe_type(from, delivery.incarnation, *report, arrived);
-    if (!view_.is_of_own_type(from, delivery.incarnation)) return;
-    const Duration delay = arrived - send_times_.note(delivery, arrived);
-    const bool is_prompt = check_delay(delivery, delay);
-    if (is_prompt) view_.observe(delivery.from, *report, arrived, delay);
-    observe_stop(report->saved_stop);
-    if (!is_prompt) return;
-    if (is_in_order(report->newest)) bear_witness(delivery.from, *report, arrived);
-    if (listener_) listener_(delivery.from, *report, delivery.stamp.time, arrived);
   } else if (const auto* signals = std::get_if<SignalReport>(&delivery.message)) {
     if (!view_.is_of_own_type(from, delivery.incarnation)) return;
     view_.observe(from.unit, signals->latest);
@@ -255,6 +244,18 @@ void Gateway::read(const Delivery& delivery, LocalTime arrived, SilentNetworks s
     not_answering_.erase(delivery.from);
     count(delivery.from, *answer, arrived);
   }
+
+  const auto* report = std::get_if<Report>(&delivery.message);
+  if (report == nullptr || !names_only_replicas(report->membership)) return;
+  view_.observe_type(from, delivery.incarnation, *report, arrived);
+  if (!view_.is_of_own_type(from, delivery.incarnation)) return;
+  const Duration delay = arrived - send_times_.note(delivery, arrived);
+  const bool is_prompt = check_delay(delivery, delay);
+  if (is_prompt) view_.observe(delivery.from, *report, arrived, delay);
+  observe_stop(report->saved_stop);
+  if (!is_prompt) return;
+  if (is_in_order(report->newest)) bear_witness(delivery.from, *report, arrived);
+  if (listener_) listener_(delivery.from, *report, delivery.stamp.time, arrived);
 }
 
 Ticket Gateway::submit(Submission submission, LocalTime now) {

@@ -44,7 +44,7 @@ Packet frame_with(Bytes payload, LinkedNodes& pair) {
 
 // The piece is the content of a row, which the writer must carry exactly.
 void check_round_trip(Bytes piece, LinkedNodes& pair) {
-  SampleFrame sample = value_in<SampleFrame>(piece);
+  auto sample = value_in<SampleFrame>(piece);
   if (Encoded{sample}.bytes().size() > message_bytes) return;
   pair.sender.post(static_cast<TurbineId>(first + piece.size() % units), sample);
   const std::vector<Row> rows = pair.run_cycle();
