@@ -79,11 +79,34 @@ nothing else. The release ran the same files without `turbines_per_controller`, 
 |  |  | 9103 | 15.28; 5.61; 2.00 | 152; 0.21 | 175; 0.33 | 19,498; 50 | 4,689; 0 | 6,243 | 3,460 | 102 | 0.3 | P4, P7 |
 
 - **The load was not the same at each size.** We sized two drills with `--turbines`, and noticed only afterwards that it scales the operators too. So 400 had 16 operators and
-  80 setpoints a second, and 4,000 had 160 and 800. We had meant 40 and 200. The run of 4,000 is therefore harder than the ones above, and that of 400 easier than the other drills of 400.
-  Whether this machine carries 4,000 under the lighter load is not known.
+  80 setpoints a second, and 4,000 had 160 and 800. We had meant 40 and 200. The published figures for those sizes are therefore from the second series, below.
 - **The machine grew faster from round to round,** by 15 to 25% for both builds in the calm drills on three hosts. That is most of each range. Within a round, groups took 0.24 to 0.25 of the release's controller cores at 1,000 turbines.
 - **Groups of one cost more than the release:** 1.07, 1.04 and 1.23 times its cores in the three rounds, 9% more bytes, and a fifth more memory. The smaller runs above did not show that.
 - **At 4,000** the hypervisor withheld almost nothing in two runs, so it is not the cause. We did not keep the records, and have not traced the stops.
+
+The second series had 40 operators and 200 setpoints a second at every size, on another VM of the same kind.
+
+| Drill | Build | Seed | Cores: controllers, plant, gateways | Bytes, datagrams | Their peaks | Unserved per million, longest gap | Stops, latched | Rejoin, p99, ms | In effect, p99, ms | Setpoints saved | Withheld, s | Broken |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 400, calm | 2826b930 | 9201 | 6.93; 1.00; 0.95 | 1,523; 1.54 |  | 0; 0 | 0; 0 |  | 28 | 1,580 | 4.4 | none |
+|  |  | 9202 | 6.39; 0.93; 0.84 | 1,525; 1.53 |  | 0; 0 | 0; 0 |  | 25 | 1,572 | 0.1 | none |
+|  |  | 9203 | 5.99; 0.84; 0.78 | 1,524; 1.52 |  | 0; 0 | 0; 0 |  | 24 | 1,573 | 0.0 | none |
+| 400, calm | 2ba58652 | 9201 | 2.18; 0.57; 1.01 | 166; 0.26 | 221; 0.38 | 0; 0 | 0; 0 |  | 27 | 1,580 | 1.3 | none |
+|  |  | 9202 | 1.88; 0.49; 0.88 | 165; 0.26 | 231; 0.37 | 0; 0 | 0; 0 |  | 25 | 1,572 | 0.1 | none |
+|  |  | 9203 | 1.64; 0.44; 0.84 | 165; 0.26 | 236; 0.37 | 0; 0 | 0; 0 |  | 25 | 1,573 | 0.0 | none |
+| 2,000, host returns | 2ba58652 | 9201 | 8.99; 2.85; 2.01 | 167; 0.24 | 215; 0.36 | 92; 1 | 0; 0 | 307 | 300 | 1,553 | 11.7 | P7 |
+|  |  | 9202 | 8.29; 2.71; 1.93 | 171; 0.24 | 225; 0.37 | 31; 1 | 0; 0 | 260 | 139 | 1,584 | 1.0 | none |
+|  |  | 9203 | 8.27; 2.64; 1.91 | 170; 0.24 | 213; 0.36 | 0; 0 | 0; 0 | 327 | 92 | 1,572 | 0.9 | none |
+| 3,000, host returns | 2ba58652 | 9201 | 12.40; 4.24; 2.31 | 158; 0.22 | 199; 0.34 | 105; 1 | 0; 0 | 591 | 1,199 | 924 | 1.4 | none |
+|  |  | 9202 | 13.03; 4.43; 2.20 | 156; 0.22 | 202; 0.34 | 5,266; 13 | 850; 0 | 624 | 1,177 | 774 | 11.7 | P4 |
+|  |  | 9203 | 13.10; 4.48; 2.23 | 163; 0.23 | 193; 0.34 | 3,249; 9 | 350; 0 | 1,632 | 1,519 | 771 | 9.2 | P4, P7 |
+| 4,000, host returns | 2ba58652 | 9201 | 15.71; 6.20; 2.56 | 150; 0.20 | 174; 0.31 | 308,866; 1,169 | 38,303; 1,015 | 10,003 | 675 | 4 | 4.0 | P4, P7 |
+|  |  | 9202 | 15.74; 6.33; 2.48 | 149; 0.20 | 173; 0.32 | 257,022; 1,482 | 48,936; 1,152 | 10,666 | 3,135 | 57 | 2.5 | P4, P7 |
+|  |  | 9203 | 15.90; 6.37; 2.46 | 145; 0.20 | 171; 0.32 | 278,621; 1,000 | 29,433; 944 | 10,370 | 3,611 | 45 | 3.3 | P4, P7 |
+
+- **400 turbines miss their target of 1.6 cores under the full load,** though they met it in the first series. Load and machine both differ, so we cannot say which matters more. The release took 14% more here too.
+- **4,000 did worse here, with a quarter of the load.** The plant was late in 37,000 to 57,000 turbine-cycles of each run, against at most 452 before. So the operators were not the main cause, and we suspect the machine's speed.
+- **Orders fail before control does.** At 3,000, the run with no stop saved only 60% of its setpoints.
 
 ## A quota that was too small
 
