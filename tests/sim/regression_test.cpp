@@ -33,7 +33,7 @@ constexpr auto seeds_that_once_failed = std::to_array<std::uint64_t>({
 class ASeedThatOnceFailed : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(ASeedThatOnceFailed, Passes) {
-  for (Scenario scenario : draw_scenarios(GetParam())) {
+  for (Scenario scenario : draw_scenarios_without_restarts(GetParam())) {
     scenario.timing.clock_bound = narrow_bound;  // under which they failed
     const sim::Run run = run_to_recovery(scenario);
     EXPECT_TRUE(run.passed()) << replay_command(GetParam()) << '\n' << summarize(run);

@@ -429,13 +429,18 @@ bool ends_under_a_fault(const Scenario& scenario) {
       scenario.events, [&](const ScenarioEvent& event) { return event.lasts > scenario.duration; });
 }
 
-std::vector<Scenario> draw_scenarios(std::uint64_t seed) {
+std::vector<Scenario> draw_scenarios_without_restarts(std::uint64_t seed) {
   ScenarioRng rng{seed};
   Scenario scenario{.seed = seed};
   draw_array(scenario, rng);
   std::vector<Scenario> scenarios = draw_runs(scenario, rng);
   draw_wiring(scenarios);
   draw_run_in_groups(scenarios);
+  return scenarios;
+}
+
+std::vector<Scenario> draw_scenarios(std::uint64_t seed) {
+  std::vector<Scenario> scenarios = draw_scenarios_without_restarts(seed);
   draw_restarts(scenarios);
   return scenarios;
 }

@@ -22,6 +22,8 @@ namespace tidal::lab::sim {
 // The seed's main scenario, and for some seeds variants of it. A variant's faults cannot be judged
 // among all others, so it is a separate run and leaves the main scenario as it is.
 std::vector<Scenario> draw_scenarios(std::uint64_t seed);
+// The same, before some of them are given automatic restarts in place of the operators'.
+std::vector<Scenario> draw_scenarios_without_restarts(std::uint64_t seed);
 
 // Whether one host's fault outlasts the run. Its replicas then need not be reintegrated at the end.
 bool ends_under_a_fault(const Scenario& scenario);
