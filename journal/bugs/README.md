@@ -4,7 +4,7 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-51 are open. Of those, 3 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+51 are open. Of those, 4 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
 ## Open: tried, and not fixed in full (42)
 
@@ -64,7 +64,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A unit stays blocked when a disk that a force passed over returns in a power cut ([SEED-2](seed-2.md))
 - Thousands of orders a second to one group crowd out its restarts ([SEED-9](seed-9.md))
 - A controller's account of its replicas and their saves is under no checksum ([SHOAL-8](shoal-8.md), no test yet)
-- The judges check only part of an automatic restart, and trust a turbine's word on a proof test ([SHOAL-9](shoal-9.md))
+- The judges check only part of an automatic restart, and trust a turbine's word on a proof test ([SHOAL-9](shoal-9.md), no test yet)
 - After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
 
 ## Fixed (932)

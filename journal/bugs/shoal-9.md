@@ -11,6 +11,6 @@ The outside judge also passes a wait in which it read no status. And `tidal chec
 
 **Fix:** None yet. Unit tests, planted bugs and the model cover the rules of restarts themselves.
 
-**Test:** None yet.
+**Test:** None yet. A forged record cannot lack what no record has.
 
 **Cost:** none
