@@ -66,8 +66,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportPeriod, ordered, ramped, limit_w)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, name, commit, seed, kind, hosts, spares, spare_after,
                                    timing, phases, added_turbines, born_stopped, retired_turbines,
                                    sync_off, law, ratings, export_periods, judged_from,
-                                   judged_until, records_dropped, resources, steal_percent, signals,
-                                   group_sizes)
+                                   judged_until, records_dropped, resources, steal_percent, signals)
 
 namespace {
 
@@ -216,6 +215,7 @@ void keep_earlier_types(RunInfo& info, const std::filesystem::path& run) try {
 void write_run_info(const std::filesystem::path& run, const RunInfo& info) {
   nlohmann::json json = info;
   json["format"] = oldest_format;
+  json["group_sizes"] = info.group_sizes;
   if (!info.other_types.empty()) json["other_types"] = info.other_types;
   write_text(run / "run.json", json.dump() + '\n');
 }
@@ -238,6 +238,7 @@ RunInfo read_run_info(const std::filesystem::path& run, RunInfoUpgrade upgrade) 
                       path.string(), written["format"].dump()));
     }
     auto info = written.get<RunInfo>();
+    if (written.contains("group_sizes")) written["group_sizes"].get_to(info.group_sizes);
     if (written.contains("other_types")) written["other_types"].get_to(info.other_types);
     if (!is_possible(info)) throw refuse("describes no possible array");
     return info;
