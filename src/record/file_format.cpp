@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 #include <numeric>
+#include <optional>
 
 #include "record/records.hpp"
 
@@ -18,15 +19,31 @@ using Count = std::uint32_t;
 constexpr std::size_t longest = UINT8_MAX;
 static_assert(max_encoded_bytes<Entry>() <= longest);
 
-// Bytes that do not decode as an entry are kept too, so that the reader can report them.
-[[gnu::flatten]] std::vector<Length> lengths_in(Bytes entries, Format format) {
+struct TableRows {
   std::vector<Length> lengths;
-  for (Entry entry; !entries.empty(); entries = entries.subspan(lengths.back())) {
+  std::size_t entries = 0;
+};
+
+// Bytes that do not decode as an entry are kept too, so that the reader can report them.
+//
+// Two kinds in one table would compress badly. So a table belongs to the first kind that has its
+// length, and an entry of another kind becomes two shorter rows. The reader only joins rows.
+[[gnu::flatten]] TableRows rows_of(Bytes entries, Format format) {
+  TableRows rows;
+  std::array<std::optional<std::size_t>, longest + 1> kinds;
+  for (Entry entry; !entries.empty(); ++rows.entries) {
     Decoder decoder{entries, format};
-    const std::size_t taken = entries.size() - (decoder.get(entry) ? decoder.rest().size() : 0);
-    lengths.push_back(static_cast<Length>(std::min(taken, longest)));
+    const bool is_entry = decoder.get(entry);
+    const std::size_t length =
+        std::min(entries.size() - (is_entry ? decoder.rest().size() : 0), longest);
+    std::optional<std::size_t>& kind = kinds.at(length);
+    if (is_entry && !kind) kind = entry.record.index();
+    const std::size_t first = is_entry && kind != entry.record.index() ? length / 2 : length;
+    rows.lengths.push_back(static_cast<Length>(first));
+    if (first < length) rows.lengths.push_back(static_cast<Length>(length - first));
+    entries = entries.subspan(length);
   }
-  return lengths;
+  return rows;
 }
 
 // Calls `move(in_rows, in_columns, above)` for each byte, with its offsets in the two layouts.
@@ -89,7 +106,8 @@ std::uint64_t bytes_on_record(const fs::path& run) {
 }
 
 std::size_t to_columns(Bytes entries, std::vector<std::byte>& columns, Format format) {
-  const std::vector<Length> lengths = lengths_in(entries, format);
+  const TableRows rows = rows_of(entries, format);
+  const std::vector<Length>& lengths = rows.lengths;
   columns.resize(sizeof(Count) + lengths.size() + entries.size());
   Encoder encoder{columns};
   encoder.put(static_cast<Count>(lengths.size()));
@@ -100,7 +118,7 @@ std::size_t to_columns(Bytes entries, std::vector<std::byte>& columns, Format fo
     tables[in_columns] = static_cast<std::byte>(value - above);
     above = value;
   });
-  return lengths.size();
+  return rows.entries;
 }
 
 bool from_columns(Bytes columns, std::vector<std::byte>& entries) {
