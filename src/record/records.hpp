@@ -106,7 +106,7 @@ struct SlowSaveFinished {
 struct FaultInForce {};
 
 // Written by a controller that finished a wake over a slot after it was due, by its timer or by a
-// datagram. Entry::at is when it finished. If its lane then took over a slot to send its frames, it
+// datagram. Entry::at is when it finished. If it then took over a slot to send its frames, it
 // writes another, without `queued`, whose Entry::at is when they left.
 struct LateWake {
   TrueTime due;
@@ -123,7 +123,7 @@ struct CpuWithheld {
   bool is_steal = false;  // by the hypervisor's account, and else by the stall detector's
 };
 
-// Written by a drill when a replica has moved to another core with its lane.
+// Written by drills of earlier releases, when a replica had been moved to another core.
 struct CoreChanged {
   std::uint16_t from = 0;
   std::uint16_t to = 0;

@@ -34,7 +34,7 @@ class TwoNetworks : public testing::Test {
                   .reintegrated = true,
                   .decided = cycle};
     report.sample.cycle = report.sample.feedback.accepted_cycle = cycle;
-    report.links.lane = loads[host];
+    report.links.cpu = loads[host];
     for (NodeId other{replica.unit}; other.index <= turbine_node_index; ++other.index) {
       if (schedule.planned(other).host == dead_host) continue;
       if (other.is_replica()) report.membership.members[other.index].present = true;
@@ -87,7 +87,7 @@ class TwoNetworks : public testing::Test {
   SilentNetworks lost = 0;
   std::map<std::string, SilentNetworks> unplugged;  // by the machine's first address
   std::optional<HostId> dead_host;
-  std::map<HostId, LaneLoad> loads;
+  std::map<HostId, CpuLoad> loads;
 };
 
 TEST_F(TwoNetworks, ALostOneIsOneAlarmUntilItIsBack) {

@@ -10,8 +10,8 @@ namespace tidal::limits {
 
 // ---- Sizes ----
 
-inline constexpr std::size_t datagram_bytes = 1472;  // one Ethernet frame, never fragmented
-inline constexpr std::size_t frame_bytes = 1456;     // leaves room for an envelope around it
+inline constexpr std::size_t datagram_bytes = 1472;         // one Ethernet frame, never fragmented
+inline constexpr std::size_t frame_bytes = datagram_bytes;  // a datagram is one frame
 inline constexpr std::size_t turbines = 10'000;
 inline constexpr std::size_t units_per_group = 50;
 inline constexpr std::size_t hosts = 2'000;

@@ -2,10 +2,10 @@
 // that runs it. A node does no I/O and reads no clock, so real processes and the simulator run the
 // same code. The shell's loop is:
 //
-//   node.receive(bytes, arrived)        for each waiting datagram, oldest first
+//   node.receive(bytes, arrived, net)   for each waiting datagram, oldest first
 //   wake = node.advance(now)
 //   node.take_log_entries(record)       calls record(NodeId of a unit's part, entry) for each
-//   send(*node.transmit(now))           until there is none, reading the clock again each time
+//   send(*node.transmit(now))           on each route, until there is none. Read the clock anew
 //   sleep until wake.at or, if wake.on_datagram, until a datagram arrives
 //
 // A unit's time is its node's clock plus the unit's lead. `for_each_unit` calls its argument with
@@ -43,7 +43,7 @@ struct Moment {
 
 template <typename T>
 concept Node = requires(T node, Bytes bytes, LocalTime now, std::span<const NodeConfig> units) {
-  node.receive(bytes, now);
+  node.receive(bytes, now, NetworkIndex{});
   { node.advance(now) } -> std::same_as<Wake>;
   { node.transmit(now) } -> std::same_as<std::optional<Datagram>>;
   node.relink(units);

@@ -28,7 +28,7 @@ namespace {
 constexpr Duration longest_usual_turn(const Timing& timing) { return timing.slot / 4; }
 constexpr std::uint8_t passes_to_forgive = 100;
 
-// A lane wakes a controller three times in a cycle. Together these spans reach the cycle's end.
+// A cycle has room for three such wakes. Together these spans reach the cycle's end.
 constexpr Duration longest_wake(const Timing& timing, int early_ends) {
   return std::max(timing.slot, timing.cycle / 10) * (2 + early_ends);
 }
@@ -45,15 +45,13 @@ ArrayTime latest_guess(std::span<const UnitStart> units, LocalTime now) {
 }
 
 LinksStart links_start_of(const ControllerStart& start, const NodeConfig& config) {
-  const Timing& timing = config.timetable.timing;
-  // Without stations most frames have a destination each, so waiting would gain little.
   return {.self = config.node(),
           .incarnation = start.incarnation,
           .schedule = config.schedule,
-          .cycle = timing.cycle,
+          .cycle = config.timetable.timing.cycle,
           .address = config.address,
           .formats = start.build.formats,
-          .routine_wait = config.has_stations ? 4 * timing.slot : 0ns};
+          .networks = config.networks()};
 }
 
 Bounded<Instance, limits::distant_peers> distant_peers_of(const NodeConfig& config) {
@@ -144,7 +142,7 @@ Controller::Controller(const Controller& other)
       is_batch_closed_(other.is_batch_closed_),
       save_outcome_(other.save_outcome_),
       losing_records_(other.losing_records_),
-      lane_load_(other.lane_load_),
+      cpu_load_(other.cpu_load_),
       found_corrupt_(other.found_corrupt_),
       earlier_branches_(other.earlier_branches_) {
   for (const HostedReplica& theirs : other.members_) {
@@ -227,8 +225,8 @@ void Controller::seal(HostedReplica& member) {
 
 // ---- Frames ----
 
-void Controller::receive(Bytes bytes, LocalTime arrived, SilentNetworks silent) {
-  const Delivery* frame = links_.open(bytes, arrived);
+void Controller::receive(Bytes bytes, LocalTime arrived, NetworkIndex network) {
+  const Delivery* frame = links_.open(bytes, arrived, network);
   if (frame == nullptr) return;
   const Arrival arrival{arrived, clock_.estimate(arrived)};
   Voters voters;
@@ -238,7 +236,7 @@ void Controller::receive(Bytes bytes, LocalTime arrived, SilentNetworks silent) 
     Replica* replica = member != nullptr ? awaken(*member) : nullptr;
     if (replica == nullptr) continue;
     use(*member, [&] {
-      voters |= replica->receive(*row, arrival, silent, links_);
+      voters |= replica->receive(*row, arrival, links_);
       take_note_of(*member);
     });
     note_lead(*member, *row, arrived);
@@ -381,7 +379,7 @@ void Controller::serve(HostedReplica& member, const Moment& of_node) {
   const DiskState* state = nullptr;
   const bool has_advanced = use(member, [&] {
     replica.set_losing_records(losing_records_);
-    replica.set_lane_load(lane_load_);
+    replica.set_cpu_load(cpu_load_);
     replica.advance(moment);
     state = is_batch_closed_ || member.is_saving ? nullptr : replica.next_save();
     if (state == nullptr) return;

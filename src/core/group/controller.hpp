@@ -60,7 +60,7 @@ class Controller {
   Controller& operator=(const Controller&) = delete;
 
   // See core/clock/node.hpp.
-  void receive(Bytes bytes, LocalTime arrived, SilentNetworks silent = 0);
+  void receive(Bytes bytes, LocalTime arrived, NetworkIndex network = 0);
   Wake advance(LocalTime now);
   std::optional<Datagram> transmit(LocalTime now);
   void take_log_entries(const auto& record);
@@ -76,7 +76,7 @@ class Controller {
   // Call just before a wake, after changing the fingerprints of that unit's hosted laws.
   void on_laws_changed(TurbineId unit);
   void set_losing_records(bool losing) { losing_records_ = losing; }
-  void set_lane_load(LaneLoad load) { lane_load_ = load; }
+  void set_cpu_load(CpuLoad load) { cpu_load_ = load; }
 
   // After each `advance` the shell takes the states to save. If there are any, it writes them all
   // on another thread and syncs once. They stay valid and unchanged until it calls `save_finished`,
@@ -178,7 +178,7 @@ class Controller {
   bool is_batch_closed_ = false;  // so it takes no further state
   std::optional<bool> save_outcome_;
   bool losing_records_ = false;
-  LaneLoad lane_load_;
+  CpuLoad cpu_load_;
   std::uint64_t units_losing_rows_ = 0;
   std::vector<NodeId> found_corrupt_;  // since the log was last taken
   BranchCounts earlier_branches_{};    // of replicas that are gone

@@ -25,7 +25,8 @@ Station::Station(const NodeConfig& config, const StationStart& start,
               .schedule = config.schedule,
               .cycle = config.timetable.timing.cycle,
               .address = config.address,
-              .formats = start.formats},
+              .formats = start.formats,
+              .networks = config.networks()},
              config.peers),
       turbines_(turbines.begin(), turbines.end()),
       clock_(config, start.now, latest_of(turbines, &StationUnit::guess),
@@ -38,8 +39,8 @@ StationUnit* Station::turbine_of(TurbineId unit) const {
   return found != turbines_.end() && unit_of(*found) == unit ? *found : nullptr;
 }
 
-void Station::receive(Bytes bytes, LocalTime arrived, Duration waited) {
-  const Delivery* frame = links_.open(bytes, arrived - waited);
+void Station::receive(Bytes bytes, LocalTime arrived, NetworkIndex network) {
+  const Delivery* frame = links_.open(bytes, arrived, network);
   if (frame == nullptr || !frame->from.is_replica()) return;
   const Arrival arrival{arrived, clock_.estimate(arrived)};
   while (Row* row = links_.next_row()) {
@@ -52,7 +53,7 @@ void Station::receive(Bytes bytes, LocalTime arrived, Duration waited) {
     });
   };
   if (seat_clocks_.counts(*frame, arrived, timetable_.timing, holds_seat))
-    clock_.observe(*frame, arrived - waited);
+    clock_.observe(*frame, arrived);
 }
 
 Wake Station::advance(LocalTime now) {

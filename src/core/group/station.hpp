@@ -32,9 +32,8 @@ class Station {
     turbines_.assign(turbines.begin(), turbines.end());
   }
 
-  // See core/clock/node.hpp. What the frame `waited` at its sender counts for the clock, but never
-  // for the cycle's deadline.
-  void receive(Bytes bytes, LocalTime arrived, Duration waited = {});
+  // See core/clock/node.hpp.
+  void receive(Bytes bytes, LocalTime arrived, NetworkIndex network = 0);
   Wake advance(LocalTime now);
   std::optional<Datagram> transmit(LocalTime now);
   void take_log_entries(const auto& record) {

@@ -9,13 +9,14 @@
 namespace tidal {
 
 ArrayLinks::ArrayLinks(NodeId self, Incarnation incarnation, Hash schedule, Duration cycle,
-                       std::span<const Peer> peers, Formats formats)
+                       std::span<const Peer> peers, Formats formats, NetworkIndex networks)
     : self_(self),
       node_(std::make_unique<NodeLinks>(LinksStart{.self = self,
                                                    .incarnation = incarnation,
                                                    .schedule = schedule,
                                                    .cycle = cycle,
-                                                   .formats = formats},
+                                                   .formats = formats,
+                                                   .networks = networks},
                                         peers)) {
   relink(peers);
 }
@@ -51,8 +52,8 @@ void ArrayLinks::relink(std::span<const Peer> peers) {
   }
 }
 
-void ArrayLinks::open(Bytes bytes, LocalTime arrived) {
-  is_open_ = node_->open(bytes, arrived) != nullptr;
+void ArrayLinks::open(Bytes bytes, LocalTime arrived, NetworkIndex network) {
+  is_open_ = node_->open(bytes, arrived, network) != nullptr;
   arrived_ = arrived;
 }
 

@@ -17,7 +17,7 @@ class UnitLinks;
 class ArrayLinks {
  public:
   ArrayLinks(NodeId self, Incarnation incarnation, Hash schedule, Duration cycle,
-             std::span<const Peer> peers, Formats formats = {});
+             std::span<const Peer> peers, Formats formats = {}, NetworkIndex networks = 1);
   ArrayLinks(const ArrayLinks& other);
   ArrayLinks(ArrayLinks&& other) noexcept;
   ArrayLinks& operator=(const ArrayLinks& other) { return *this = ArrayLinks{other}; }
@@ -27,7 +27,7 @@ class ArrayLinks {
   void relink(std::span<const Peer> peers);
 
   // After `open`, `next` gives each message of the frame that is to be read, and then null.
-  void open(Bytes bytes, LocalTime arrived);
+  void open(Bytes bytes, LocalTime arrived, NetworkIndex network = 0);
   const Delivery* next();
 
   // To a replica's assigned instance, or to a gateway. It is dropped if it has not left in time.

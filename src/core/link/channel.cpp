@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "core/link/envelope.hpp"
-
 namespace tidal {
 namespace {
 
@@ -17,7 +15,7 @@ constexpr int saved_cycles_elsewhere = limits::report_period_cycles;
 constexpr std::uint8_t longest_turn_rounds = 32;
 constexpr std::int64_t cycles_per_search_turn = 4;  // for reports, an offer and votes
 
-constexpr std::uint64_t most_rush_frames = 80;  // that fits a controller's mailbox
+constexpr std::uint64_t most_rush_frames = 80;  // that fits a controller's socket
 
 constexpr std::int64_t cycles_to_remember_loss = 3000;
 
@@ -189,8 +187,7 @@ void Channel::drop(RowClass row_class, const Sending& sending) {
 
 // A site with two networks sends every frame on both, and no other copy.
 void Channel::charge(FilledFrame& frame, const Sending& sending) {
-  const std::size_t bytes =
-      sizeof envelope_mark + packing_bytes + header_and_tag_bytes + frame.payload.size();
+  const std::size_t bytes = header_and_tag_bytes + frame.payload.size();
   RowTraits& traits = frame.traits;
   credit_.spend(bytes, traits.row_class);
   if (sending.references->sent.take_loss()) {

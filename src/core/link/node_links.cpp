@@ -47,7 +47,7 @@ class NodeLinks::Parts {
   Parts(const LinksStart& start, std::span<const Peer> peers);
 
   void relink(std::span<const Peer> peers);
-  const Delivery* open(Bytes bytes, LocalTime arrived);
+  const Delivery* open(Bytes bytes, LocalTime arrived, NetworkIndex network);
   Row* next_row();
   template <typename Content>
   void post(std::span<const Instance> to, TurbineId unit, const RowHead& head,
@@ -76,13 +76,9 @@ class NodeLinks::Parts {
   [[nodiscard]] Seats seats_heard(LocalTime now, std::int64_t cycles) const;
   std::optional<Datagram> next_frame(LinkIndex link, SendingRound round, LocalTime now,
                                      Stamp stamp);
-  [[nodiscard]] Duration routine_wait_to(HostId host) const {
-    return host != endpoint_.peer(0).own_host ? routine_wait_ : 0ns;
-  }
 
   NodeId self_;
   Duration cycle_;
-  Duration routine_wait_;
   std::vector<Channel> channels_;  // by link
   std::array<DueLinks, 2> due_;
   std::vector<LinkReferences> references_;
@@ -102,10 +98,9 @@ class NodeLinks::Parts {
 NodeLinks::Parts::Parts(const LinksStart& start, std::span<const Peer> peers)
     : self_(start.self),
       cycle_(start.cycle),
-      routine_wait_(start.routine_wait),
       queue_(self_.is_in_unit() ? units_of(peers) : 1, !self_.is_in_unit()),
-      endpoint_(start.self, start.incarnation, start.schedule, peers, start.address,
-                start.formats) {
+      endpoint_(start.self, start.incarnation, start.schedule, peers, start.address, start.formats,
+                start.networks) {
   channels_.reserve(std::max(peers.size(), 2 * limits::links));
   if (self_.is_in_unit() && std::ranges::any_of(peers, Channel::is_shared)) {
     rebuilt_.reserve();
@@ -178,11 +173,11 @@ LinkReferences* NodeLinks::Parts::references_of(LinkIndex link) {
 
 // ---- Receiving ----
 
-const Delivery* NodeLinks::Parts::open(Bytes bytes, LocalTime arrived) {
+const Delivery* NodeLinks::Parts::open(Bytes bytes, LocalTime arrived, NetworkIndex network) {
   unread_ = {};
   rebuilt_.clear();
   next_rebuilt_ = 0;
-  const Endpoint::Opened* frame = endpoint_.open(bytes, arrived);
+  const Endpoint::Opened* frame = endpoint_.open(bytes, arrived, network);
   if (frame == nullptr) return nullptr;
   if (LinkReferences* references = references_of(frame->link)) {
     if (channels_[frame->link].on_frame(frame->delivery, arrived)) references->restart();
@@ -339,11 +334,9 @@ std::optional<Datagram> NodeLinks::Parts::next_frame(LinkIndex link, SendingRoun
   if (!filled) return std::nullopt;
   const RowTraits& traits = filled->traits;
   if (traits.is_for_time) ++endpoint_.traffic().sent_for_time;
-  Datagram frame = endpoint_.seal(link, filled->payload, now, stamp);
-  frame.twice = traits.twice;
+  Datagram frame = endpoint_.seal(link, filled->payload, now, stamp, traits.twice);
   frame.after_save = traits.row_class == RowClass::answer_after_save;
   frame.has_command = traits.is_command;
-  if (traits.is_routine) frame.may_wait = routine_wait_to(frame.host);
   return frame;
 }
 
@@ -360,9 +353,7 @@ std::optional<Datagram> NodeLinks::Parts::transmit(LocalTime now, Stamp stamp) {
     next = 0;
   }
   queue_.clear();
-  std::optional<Datagram> challenge = endpoint_.next_challenge(now, stamp);
-  if (challenge) challenge->may_wait = routine_wait_to(challenge->host);
-  return challenge;
+  return endpoint_.next_challenge(now, stamp);
 }
 
 // ---- The interface ----
@@ -377,8 +368,8 @@ NodeLinks::~NodeLinks() = default;
 
 void NodeLinks::relink(std::span<const Peer> peers) { parts_->relink(peers); }
 
-const Delivery* NodeLinks::open(Bytes bytes, LocalTime arrived) {
-  return parts_->open(bytes, arrived);
+const Delivery* NodeLinks::open(Bytes bytes, LocalTime arrived, NetworkIndex network) {
+  return parts_->open(bytes, arrived, network);
 }
 
 Row* NodeLinks::next_row() { return parts_->next_row(); }

@@ -23,7 +23,7 @@ struct LinksStart {
   Duration cycle{};
   Address address{};  // none for a gateway or a monitor, which only ever answers
   Formats formats{};
-  Duration routine_wait{};  // for which a frame that nothing awaits may wait for others
+  NetworkIndex networks = 1;  // on which the node has a socket
 };
 
 // How a row is to be sent.
@@ -61,7 +61,7 @@ class NodeLinks {
 
   // Checks a frame, and returns null if it is dropped. The result is valid until the next `open`,
   // and `bytes` must last while its rows are read. Its message is a Challenge or TimeOnly.
-  const Delivery* open(Bytes bytes, LocalTime arrived);
+  const Delivery* open(Bytes bytes, LocalTime arrived, NetworkIndex network = 0);
   // That frame's rows in turn, and then null. Each is of a unit in service of that link's group.
   // The caller may change a row, which is valid until the next call. It may also post meanwhile.
   Row* next_row();

@@ -23,13 +23,6 @@ RowClass class_of(const Message& message) {
   return is_stop ? RowClass::stop : RowClass::order;
 }
 
-// Peers read these only in their next wake anyway.
-bool is_routine(const Message& message) {
-  if (const auto* vote = std::get_if<Vote>(&message)) return !vote->ballot && !vote->base;
-  return is_any_of<Heartbeat, TimeOnly, Report, DiskReport, MemberReport, BaseOffer, Challenge>(
-      message);
-}
-
 // The first entries may be from before the trouble that the replica has missed, so the last is the
 // most like the others.
 std::uint16_t period_of(const Message& message) {
@@ -48,7 +41,6 @@ std::uint16_t period_of(const Message& message) {
 RowTraits traits_of(const Message& message) {
   const auto* vote = std::get_if<Vote>(&message);
   return {.row_class = class_of(message),
-          .is_routine = is_routine(message),
           .is_command = vote != nullptr && vote->ballot,
           .is_for_time = is_any_of<TimeOnly>(message),
           .period_bytes = period_of(message)};

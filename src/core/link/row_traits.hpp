@@ -22,7 +22,6 @@ constexpr bool is_bulk(RowClass row_class) { return row_class >= RowClass::searc
 // Of a row, or of all the rows of a frame.
 struct RowTraits {
   RowClass row_class = RowClass::cyclic;
-  bool is_routine = false;  // no command, order or answer waits for it
   bool is_command = false;
   bool is_for_time = false;
   bool twice = false;
@@ -32,14 +31,13 @@ struct RowTraits {
 
   void add(const RowTraits& row) {
     row_class = std::min(row_class, row.row_class);
-    is_routine = is_routine && row.is_routine;
     is_for_time = is_for_time && row.is_for_time;
     is_command = is_command || row.is_command;
     twice = twice || row.twice;
   }
 };
 
-inline constexpr RowTraits traits_of_no_rows{RowClass::report, true, false, true};
+inline constexpr RowTraits traits_of_no_rows{.row_class = RowClass::report, .is_for_time = true};
 
 RowTraits traits_of(const Message& message);
 inline RowTraits traits_of(const SampleFrame& /*sample*/) { return {}; }

@@ -1,5 +1,5 @@
 // When an I/O station wakes its turbines. Each has its own clock, and those whose cycles begin
-// nearly together are woken together, so that their samples share datagrams.
+// nearly together are woken together, so that one wake of the station serves them all.
 //
 // A sample is late two slots into its cycle, and the watchdog then does not count that cycle among
 // its four. So a turbine waits for others only as long as leaves the station time for its work.
@@ -7,8 +7,9 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 
-#include "core/link/lane_schedule.hpp"
+#include "core/schedule/tdma.hpp"
 
 namespace tidal {
 
@@ -40,6 +41,17 @@ class StationSchedule {
   }
 
  private:
+  // When to serve the first turbine, so that all within `window` of it can be served together.
+  static auto end_of_first_group(const auto& turbines, Duration window, const auto& due_of) {
+    const auto first = std::invoke(due_of, *std::ranges::min_element(turbines, {}, due_of));
+    auto last = first;
+    for (const auto& turbine : turbines) {
+      const auto due = std::invoke(due_of, turbine);
+      if (due <= first + window) last = std::max(last, due);
+    }
+    return last;
+  }
+
   Timing timing_;
   Duration work_per_cycle_{};  // a moving average
 };

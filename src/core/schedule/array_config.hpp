@@ -43,7 +43,7 @@ constexpr std::string_view name_of(HostRole role) {
 }
 
 struct HostConfig {
-  PortRange ports;   // one for each lane
+  PortRange ports;   // one for each controller
   std::string zone;  // empty if zones are not used
 
   // No host is a spare unless the site says so. Gain: a dead host's units get their third replica

@@ -99,15 +99,6 @@ void add_stations(std::vector<StationPlan>& stations, const ArrayConfig& config)
   }
 }
 
-// A spare's lanes take the groups in order, so growth moves none of them.
-std::uint16_t next_spare_lane(const GroupPlans& groups, TurbineId size) {
-  if (groups.empty()) return 0;
-  const std::uint16_t last = groups.back().spare_lane;
-  const auto first = std::ranges::lower_bound(groups, last, {}, &UnitPlan::spare_lane);
-  const std::size_t units = groups.back().group.first + groups.back().group.size + size;
-  return units - first->group.first > replicas_per_lane ? last + 1 : last;
-}
-
 // Splits each station that has no groups yet. Only its last group may be short.
 void add_groups(GroupPlans& groups, const std::vector<StationPlan>& stations,
                 const ArrayConfig& config) {
@@ -124,7 +115,7 @@ void add_groups(GroupPlans& groups, const std::vector<StationPlan>& stations,
            .turbine_address = ports[station.plant].take(),
            .phase = config.timing.cycle * static_cast<int>(phase_of(index)) / int{phases},
            .group = {static_cast<TurbineId>(station.first + done), size},
-           .spare_lane = next_spare_lane(groups, size)});
+           .group_number = static_cast<std::uint16_t>(groups.size())});
     }
   }
 }
@@ -158,56 +149,13 @@ Placement first_placement(const std::vector<Group>& groups, const ArrayConfig& c
   return balance_by_size(placement, groups, config, random.stream(4));
 }
 
-struct PlacedController {
-  ReplicaPlan* controller = nullptr;
-  Duration phase{};
-  std::size_t replicas = 0;
-};
-
-// The controllers of one host during a stage.
-struct HostControllers {
-  std::vector<std::pair<Address, PlacedController>> before;  // including those that are leaving
-  std::vector<PlacedController> added;
-};
-
-// A host has as few lanes as its controllers fit in. Each lane gets whole batches of neighbouring
-// turbines, each of another phase. Hosts with the same units choose alike, and so a batch's frames
-// have few destinations: one station, and one lane on each other host.
-void assign_lanes(HostControllers host, const PortRange& range) {
-  std::size_t replicas = 0;
-  for (const auto& [_, member] : host.before) replicas += member.replicas;
-  for (const PlacedController& member : host.added) replicas += member.replicas;
-  std::vector<std::multiset<Duration>> lanes(lanes_for(replicas));  // each replica's phase
-  const auto put = [&](std::size_t lane, const PlacedController& member) {
-    lanes.resize(std::max(lanes.size(), lane + 1));
-    for (std::size_t nth = 0; nth < member.replicas; ++nth) lanes[lane].insert(member.phase);
-  };
-  for (const auto& [address, member] : host.before) put(address.port - range.first_port, member);
-
-  std::ranges::stable_sort(host.added, {}, [](const PlacedController& member) {
-    return std::pair{replicas_per_lane - member.replicas, member.phase};  // the largest first
-  });
-  const std::uint32_t ip = ip_of(range.address);
-  for (const PlacedController& member : host.added) {
-    const auto overflows = [&](const auto& lane) {
-      return lane.size() + member.replicas > replicas_per_lane;
-    };
-    const auto best = std::ranges::min_element(lanes, {}, [&](const auto& each) {
-      const std::size_t alike = each.count(member.phase);
-      return std::tuple{overflows(each), alike % replicas_per_batch == 0, alike, each.size()};
-    });
-    const std::size_t lane = (overflows(*best) ? lanes.end() : best) - lanes.begin();
-    put(lane, member);
-    member.controller->address = {ip, static_cast<std::uint16_t>(range.first_port + lane)};
-  }
-  PortAllocator{range}.take_range(static_cast<std::uint32_t>(lanes.size()));  // they must exist
-}
-
-// A controller that stays on its host keeps its lane. The first `old_groups` have hosts already.
+// A controller that stays on its host keeps its port, and no other takes the port of one that is
+// leaving. The first `old_groups` have hosts already.
 void assign_hosts_and_ports(GroupPlans& plans, std::size_t old_groups,
                             const std::vector<Group>& groups, const Placement& placement,
                             const ArrayConfig& config) {
-  std::vector<HostControllers> on_host(config.hosts.size());
+  std::vector<PortAllocator> ports = ports_of(config.hosts);
+  std::vector<ReplicaPlan*> added;
   for (std::size_t nth = 0; nth < plans.size(); ++nth) {
     UnitPlan& plan = plans[nth];
     const bool was_running = nth < old_groups && !plan.retired;
@@ -215,9 +163,8 @@ void assign_hosts_and_ports(GroupPlans& plans, std::size_t old_groups,
     plan.retired = plan.group.units().empty();
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
       ReplicaPlan& replica = plan.replicas[index];
-      const PlacedController member{&replica, plan.phase, plan.group.size};
       const HostId host = placement[nth][index];
-      if (was_running) on_host[replica.host].before.emplace_back(replica.address, member);
+      if (was_running) ports[replica.host].reserve(replica.address);
       replica.previous.reset();
       if (nth < old_groups) {
         if (host == replica.host) continue;
@@ -226,12 +173,10 @@ void assign_hosts_and_ports(GroupPlans& plans, std::size_t old_groups,
         replica.first_host = host;
       }
       replica.host = host;
-      on_host[host].added.push_back(member);
+      added.push_back(&replica);
     }
   }
-  for (std::size_t host = 0; host < on_host.size(); ++host) {
-    assign_lanes(on_host[host], config.hosts[host].ports);
-  }
+  for (ReplicaPlan* replica : added) replica->address = ports[replica->host].take();
 }
 
 // The config as it was after each of its stages, oldest first.
@@ -335,7 +280,7 @@ Schedule plan(const ArrayConfig& config) {
   for (PortAllocator& ports : ports_of(config.gateways)) schedule.gateways.push_back(ports.take());
   for (const HostId host : config.hosts_that_are(HostRole::spare)) {
     PortAllocator ports{config.hosts[host].ports};
-    schedule.spares.push_back({host, ports.take_range(2U + schedule.units.back().spare_lane)});
+    schedule.spares.push_back({host, ports.take_range(2U + schedule.units.back().group_number)});
   }
   for (const PortRange& ports : config.all_ports()) {
     if (ports.second_address.empty()) continue;

@@ -79,7 +79,7 @@ Address Schedule::address_of(Instance instance) const {
   }
   const auto spare = std::ranges::find(spares, host, &Location::host);
   ensure(spare != spares.end(), "a node has no instance on that host");
-  const std::size_t port_offset = node.is_monitor() ? 0 : 1 + units[node.unit].spare_lane;
+  const std::size_t port_offset = node.is_monitor() ? 0 : 1 + units[node.unit].group_number;
   return {spare->address.ip, static_cast<std::uint16_t>(spare->address.port + port_offset)};
 }
 

@@ -15,15 +15,6 @@
 
 namespace tidal {
 
-// A lane is a UDP port of a host, the controllers behind it, and the thread that serves them. Their
-// groups have at most this many units together, retired ones included.
-inline constexpr std::size_t replicas_per_lane = 50;
-// A lane wakes this many together. They take about a slot, and their frames fill a few datagrams.
-inline constexpr std::size_t replicas_per_batch = 25;
-constexpr std::uint32_t lanes_for(std::size_t replicas) {
-  return static_cast<std::uint32_t>((replicas + replicas_per_lane - 1) / replicas_per_lane);
-}
-
 using NetworkAddresses = Bounded<Address, most_networks>;  // of one port, by network
 
 struct Location {
@@ -33,7 +24,7 @@ struct Location {
 
 struct ReplicaPlan {
   HostId host = 0;
-  Address address;                                       // of its lane
+  Address address;                                       // of its controller
   Bounded<NodeId, limits::distant_peers> distant_peers;  // mutual: each of them lists this one
   std::optional<Location> previous;  // where it ran before the stage that is in progress
   HostId first_host = 0;             // where it was first planned; no later stage changes this
@@ -47,11 +38,11 @@ struct UnitPlan {
   bool retired = false;  // if so, none of its nodes runs, and the rest says where they last ran
   // All the units of a group have the same plan, apart from `retired`.
   Group group{};
-  std::uint16_t spare_lane = 0;  // which of a spare's lanes runs the group's controllers
+  std::uint16_t group_number =
+      0;  // counting from 0 in the order of the turbines, with retired ones
 };
 
-// An I/O station: consecutive turbines of one plant. They share a phase, so that their frames can
-// share datagrams.
+// An I/O station: consecutive turbines of one plant. They share a phase and an address.
 struct StationPlan {
   std::uint16_t plant = 0;
   TurbineId first = 0;
@@ -62,7 +53,7 @@ struct Schedule {
   ArrayConfig config;
   std::vector<UnitPlan> units;
   std::vector<Address> gateways;
-  // The address of each spare's monitor. The spare's lanes follow it, in the order of the turbines.
+  // The address of each spare's monitor. A port for each group follows it, by `group_number`.
   std::vector<Location> spares;
   Hash fingerprint{};  // of the entire plan
   // Of the timing and the sizes of stations and groups, which cannot change while the array runs.
@@ -111,11 +102,14 @@ struct Schedule {
   [[nodiscard]] std::optional<Address> on_network(Address address, NetworkIndex network) const;
 
   [[nodiscard]] NetworkAddresses on_each_network(Address address) const;
+  [[nodiscard]] NetworkIndex networks_of(NodeId node) const {
+    return second_ip_of(address_of(node)) != 0 ? 2 : 1;
+  }
   [[nodiscard]] std::uint32_t second_ip_of(Address address) const {
     return on_network(address, 1).value_or(Address{}).ip;
   }
 
-  // Where the node's frames are sent. It shares that address with the rest of its lane or station.
+  // Where the node's frames are sent. Only the nodes of one I/O station share an address.
   [[nodiscard]] Address address_of(Instance instance) const;
   [[nodiscard]] Address address_of(NodeId node) const { return address_of(planned(node)); }
 };

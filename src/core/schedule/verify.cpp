@@ -166,22 +166,18 @@ void verify_addresses(const Schedule& schedule) {
             machine.address, address.port);
     used.push_back(address);
   };
-  std::map<std::pair<HostId, Address>, std::size_t> lanes;
+  const auto use_host = [&](Address address, HostId host) {
+    use(address, config.hosts[host].ports);
+  };
   for (const Group& group : schedule.groups()) {
-    const auto use_lane = [&](Address address, HostId host) {
-      std::size_t& replicas = lanes[{host, address}];
-      if (replicas == 0) use(address, config.hosts[host].ports);
-      replicas += group.size;
-      require(replicas <= replicas_per_lane, "a lane of host {} has too many replicas", host);
-    };
     const UnitPlan& unit = schedule.units[group.first];
     use(unit.turbine_address, config.plants[unit.plant].ports);
     for (const ReplicaPlan& replica : unit.replicas) {
-      use_lane(replica.address, replica.host);
-      if (const auto& old = replica.previous) use_lane(old->address, old->host);
+      use_host(replica.address, replica.host);
+      if (const auto& old = replica.previous) use_host(old->address, old->host);
     }
     for (const auto& [spare, _] : schedule.spares) {
-      use_lane(schedule.address_of({NodeId::replica(group.first, 0), spare}), spare);
+      use_host(schedule.address_of({NodeId::replica(group.first, 0), spare}), spare);
     }
   }
   for (const auto& [spare, monitor] : schedule.spares) use(monitor, config.hosts[spare].ports);

@@ -51,7 +51,7 @@ class Replica {
   Replica(const NodeConfig& config, const ReplicaStart& start, const Endpoint& endpoint);
 
   // Returns the peers that, as a sample shows, voted in the cycle before it.
-  Voters receive(Row& row, const Arrival& arrival, SilentNetworks silent, NodeLinks& node);
+  Voters receive(Row& row, const Arrival& arrival, NodeLinks& node);
   void advance(const Moment& moment);
   // Hands over what `advance` and `answer_with_save` have to send.
   void post(NodeLinks& node, const Moment& moment);
@@ -62,7 +62,7 @@ class Replica {
   // Call between wakes, after changing the fingerprints of the hosted laws.
   void on_laws_changed();
   void set_losing_records(bool losing) { reporter_.set_losing_records(losing); }
-  void set_lane_load(LaneLoad load) { reporter_.set_lane_load(load); }
+  void set_cpu_load(CpuLoad load) { reporter_.set_cpu_load(load); }
 
   // After `advance` its controller asks for a state to save. It is given no other until it has
   // called `save_finished`.

@@ -44,7 +44,7 @@ Testimony dated(Testimony testimony, Cycle sent) {
 
 }  // namespace
 
-Voters Replica::receive(Row& row, const Arrival& arrival, SilentNetworks silent, NodeLinks& node) {
+Voters Replica::receive(Row& row, const Arrival& arrival, NodeLinks& node) {
   // While a unit runs, only its own state says who its replicas are (reconfiguration.hpp).
   constexpr std::int64_t recent_cycles = 10;
   const bool defends = follower_.is_member() && is_deciding(recent_cycles);
@@ -65,7 +65,7 @@ Voters Replica::receive(Row& row, const Arrival& arrival, SilentNetworks silent,
   if (!is_active()) return {};
 
   if (frame.from.is_in_unit()) {
-    reporter_.on_frame_from_unit(frame.from.index, silent);
+    reporter_.on_frame_from_unit(frame.from.index, row.delivery.silent_networks);
     follow_lead(row);
   }
   const ArrayTime arrived = arrival.time + lead();

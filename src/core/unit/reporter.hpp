@@ -31,7 +31,7 @@ class Reporter {
   void on_recorded(const SignalValues& values);
   void on_other_type();  // a sample was dropped for its tag
   void set_losing_records(bool losing) { losing_records_ = losing; }
-  void set_lane_load(LaneLoad load) { links_.lane = load; }
+  void set_cpu_load(CpuLoad load) { links_.cpu = load; }
   void on_frame_from_unit(ReplicaIndex from, SilentNetworks silent) {
     if (from < links_.silent_networks.size()) links_.silent_networks[from] = silent;
   }

@@ -37,13 +37,14 @@ MonitorNodeConfig monitor_node_config_of(HostId spare, const Schedule& schedule,
           .spare_after = schedule.config.spare_after,
           .peers = peers_of(NodeId::monitor(spare), schedule, keyring),
           .spares = std::move(spares),
-          .zones = number_zones(schedule.config.hosts)};
+          .zones = number_zones(schedule.config.hosts),
+          .networks = schedule.networks_of(NodeId::monitor(spare))};
 }
 
 SpareMonitor::SpareMonitor(const MonitorNodeConfig& config, Incarnation incarnation,
                            std::span<const NodeId> on_disk, LocalTime now, Formats formats)
     : links_(NodeId::monitor(config.host), incarnation, config.schedule, config.cycle_length,
-             config.peers, formats),
+             config.peers, formats, config.networks),
       wide_outage_seen_(now) {
   relink(config);
   for (const auto& [unit, group] : groups_) {
@@ -75,8 +76,8 @@ void SpareMonitor::relink(const MonitorNodeConfig& config) {
   std::ranges::sort(initial_instances_);
 }
 
-void SpareMonitor::receive(Bytes bytes, LocalTime arrived) {
-  links_.open(bytes, arrived);
+void SpareMonitor::receive(Bytes bytes, LocalTime arrived, NetworkIndex network) {
+  links_.open(bytes, arrived, network);
   while (const Delivery* frame = links_.next()) {
     const auto* missing = std::get_if<MissingReplicas>(&frame->message);
     if (missing != nullptr && !frame->overtaken) reports_[frame->from] = {*missing, arrived};

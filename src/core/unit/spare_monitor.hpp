@@ -27,6 +27,7 @@ struct MonitorNodeConfig {
   std::vector<Peer> peers;
   std::vector<HostId> spares;  // in the order of the config
   std::vector<HostId> zones;   // by host
+  NetworkIndex networks = 1;
 };
 
 MonitorNodeConfig monitor_node_config_of(HostId spare, const Schedule& schedule,
@@ -39,7 +40,7 @@ class SpareMonitor {
   SpareMonitor(const MonitorNodeConfig& config, Incarnation incarnation,
                std::span<const NodeId> on_disk, LocalTime now, Formats formats = {});
 
-  void receive(Bytes bytes, LocalTime arrived);
+  void receive(Bytes bytes, LocalTime arrived, NetworkIndex network = 0);
   LocalTime advance(LocalTime now);
   std::optional<Datagram> transmit(LocalTime now);
   void relink(const MonitorNodeConfig& config);

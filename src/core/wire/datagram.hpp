@@ -20,20 +20,39 @@ struct Stamp {
   ClockState state = ClockState::cold;
 };
 
-// A frame to send. `bytes` is valid until its sender is next used.
-struct Datagram {
-  NodeId to;
+// Where one copy of a frame goes, and from which of the node's sockets.
+struct Route {
   Address address;
-  Bytes bytes;
-  HostId host = no_host;     // of `to`
-  bool twice = false;        // a second copy is to follow, in a datagram of its own
-  bool after_save = false;   // see Replica::answer_with_save
-  Duration may_wait{};       // for other frames to share its envelope
-  bool has_command = false;  // one of its rows is a vote with a ballot
+  NetworkIndex network = 0;
 };
 
+// A frame to send, as one datagram on each of its routes. `bytes` is valid until its sender is next
+// used.
+struct Datagram {
+  NodeId to;
+  Address address;  // on network 0
+  Bytes bytes;
+  HostId host = no_host;        // of `to`
+  bool twice = false;           // it is too important to be lost with one datagram
+  bool after_save = false;      // see Replica::answer_with_save
+  bool has_command = false;     // one of its rows is a vote with a ballot
+  std::uint32_t second_ip = 0;  // of `to`, if both ends are on network 1
+
+  [[nodiscard]] Bounded<Route, 2> routes() const {
+    Bounded<Route, 2> all;
+    all.push_back({address, 0});
+    if (second_ip != 0) {
+      all.push_back({{second_ip, address.port}, 1});
+    } else if (twice) {
+      all.push_back({address, 0});
+    }
+    return all;
+  }
+};
+
+// The other network's copy of a frame that has been delivered is not counted.
 struct Traffic {
-  std::uint64_t sent = 0;
+  std::uint64_t sent = 0;  // datagrams, and so each copy of a frame
   std::uint64_t sent_for_time = 0;
   std::uint64_t delivered = 0;
   std::uint64_t malformed = 0;

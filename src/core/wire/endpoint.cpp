@@ -22,7 +22,8 @@ struct SecretSource {
 };
 
 bool is_plausible(const Header& header) {
-  return header.mark == frame_mark && is_within_max_duration(header.held) &&
+  return header.mark == frame_mark && header.silent_networks < 1U << most_networks &&
+         is_within_max_duration(header.held) &&
          is_within_max_duration(header.stamp.time.time_since_epoch());
 }
 
@@ -36,10 +37,11 @@ std::uint32_t times_to_keep(std::span<const Peer> peers) {
 }  // namespace
 
 Endpoint::Endpoint(NodeId self, Incarnation incarnation, Hash schedule, std::span<const Peer> peers,
-                   Address address, Formats formats)
+                   Address address, Formats formats, NetworkIndex networks)
     : self_(self),
       address_(address),
       formats_(formats),
+      networks_(networks),
       incarnation_(incarnation),
       schedule_(schedule),
       times_per_link_(times_to_keep(peers)) {
@@ -86,7 +88,7 @@ Endpoint::Link& Endpoint::add_link(const Peer& peer) {
     unused_times_.push_back(static_cast<std::uint32_t>(send_times_.size()));
     send_times_.resize(send_times_.size() + times_per_link_);
   }
-  // An earlier plan may have had this link too. The peer, or its lane, would take a sequence number
+  // An earlier plan may have had this link too. The peer would take a sequence number
   // from that time for a replay.
   Link& link = links_.emplace_back(Link{.sent = traffic_.sent,
                                         .newest = {.address = peer.address},
@@ -128,7 +130,8 @@ bool Endpoint::speaks(Instance node, Format format) const {
 
 // ---- Receiving ----
 
-[[gnu::flatten]] const Endpoint::Opened* Endpoint::open(Bytes bytes, LocalTime arrived) {
+[[gnu::flatten]] const Endpoint::Opened* Endpoint::open(Bytes bytes, LocalTime arrived,
+                                                        NetworkIndex network) {
   const Bytes signed_bytes = bytes.first(bytes.size() - std::min(bytes.size(), sizeof(Tag)));
   Decoder decoder{signed_bytes};
   Header header;
@@ -146,14 +149,13 @@ bool Endpoint::speaks(Instance node, Format format) const {
     ++traffic_.other_schedule;
     return nullptr;
   }
-  opened_.delivery.follows_gap = header.incarnation == link->newest.incarnation &&
-                                 header.sequence > link->newest.sequence + 1 &&
-                                 header.sequence != link->last_stale + 1;
-  if (!is_fresh(*link, header, arrived)) {
-    link->last_stale = header.sequence;
-    ++traffic_.stale;
-    return nullptr;
-  }
+  const bool follows_gap = header.incarnation == link->newest.incarnation &&
+                           header.sequence > link->newest.sequence + 1 &&
+                           header.sequence != link->last_stale + 1;
+  const Novelty novelty = admit(*link, header, arrived, network);
+  if (novelty == Novelty::stale) ++traffic_.stale;
+  if (novelty != Novelty::fresh) return nullptr;
+  opened_.delivery.follows_gap = follows_gap;
   ++traffic_.delivered;
   opened_.payload = decoder.rest();
   opened_.link = index_of(*link);
@@ -171,6 +173,7 @@ void Endpoint::describe(const Link& link, const Header& header, LocalTime arrive
   frame.formats = header.formats;
   frame.stamp = header.stamp;
   frame.held = header.held;
+  frame.silent_networks = header.silent_networks | silent_networks_of(link, arrived);
   frame.overtaken = header.sequence < link.newest.sequence;
   frame.round_trip.reset();
   if (link.sent - header.echoed_sequence < times_per_link_) {
@@ -194,42 +197,38 @@ Endpoint::Link* Endpoint::authentic_link(const Header& header, Bytes signed_byte
   return link != nullptr && link->peer.has_sealed(signed_bytes, tag) ? link : nullptr;
 }
 
-bool Endpoint::is_fresh(Link& link, const Header& header, LocalTime arrived) {
+SilentNetworks Endpoint::silent_networks_of(const Link& link, LocalTime now) const {
+  return second_ip_of(link) != 0 ? link.window.silent_networks(now) : 0;
+}
+
+Novelty Endpoint::admit(Link& link, const Header& header, LocalTime arrived, NetworkIndex network) {
   const ReceivedFrame received{header.incarnation, header.sequence, arrived,
                                header.address == Address{} ? link.peer.address : header.address,
                                header.formats};
   const bool is_active = link.newest.incarnation != Incarnation{} &&
                          abs(arrived - link.newest.arrived) < silence_before_readdress;
-  if (is_active && received.address != link.newest.address) return false;
+  if (is_active && received.address != link.newest.address) return Novelty::stale;
 
   const bool for_this_incarnation = header.echoed_incarnation == incarnation_;
-  if (for_this_incarnation && header.incarnation == link.newest.incarnation)
-    return check_replay_window(link, received);
+  if (for_this_incarnation && header.incarnation == link.newest.incarnation) {
+    const Novelty novelty =
+        link.window.admit(header.sequence, link.newest.sequence, network, arrived);
+    if (header.sequence > link.newest.sequence) link.newest = received;
+    return novelty;
+  }
 
   const bool switching = for_this_incarnation && header.echoed_sequence > link.sent_before_switch;
   if (switching) {
     link.newest = received;
-    link.seen = ~std::uint64_t{0};
+    link.window.restart(network);
     link.sent_before_switch = link.sent;
+  } else {
+    link.last_stale = header.sequence;
   }
   // A sender that has not proved itself fresh needs a challenge to echo. A sender that has just
   // done so with a challenge of its own needs one in return, to complete the handshake.
   if (switching == header.is_challenge) queue_challenge(link, received);
-  return switching;
-}
-
-bool Endpoint::check_replay_window(Link& link, const ReceivedFrame& received) {
-  constexpr std::uint64_t window = 64;
-  if (received.sequence > link.newest.sequence) {
-    const std::uint64_t ahead = received.sequence - link.newest.sequence;
-    link.seen = (ahead < window ? link.seen << ahead : 0) | 1U;
-    link.newest = received;
-    return true;
-  }
-  const std::uint64_t behind = link.newest.sequence - received.sequence;
-  if (behind >= window || (link.seen >> behind & 1U) != 0) return false;
-  link.seen |= std::uint64_t{1} << behind;
-  return true;
+  return switching ? Novelty::fresh : Novelty::stale;
 }
 
 void Endpoint::queue_challenge(Link& link, const ReceivedFrame& received) {
@@ -242,14 +241,14 @@ void Endpoint::queue_challenge(Link& link, const ReceivedFrame& received) {
 
 // ---- Sending ----
 
-Datagram Endpoint::seal(LinkIndex to, Bytes payload, LocalTime now, Stamp stamp) {
-  return seal(links_[to], links_[to].newest, payload, now, stamp);
+Datagram Endpoint::seal(LinkIndex to, Bytes payload, LocalTime now, Stamp stamp, bool twice) {
+  return seal(links_[to], links_[to].newest, payload, now, stamp, twice);
 }
 
 [[gnu::flatten]] Datagram Endpoint::seal(Link& link, const ReceivedFrame& echoed,
-                                         std::optional<Bytes> payload, LocalTime now, Stamp stamp) {
+                                         std::optional<Bytes> payload, LocalTime now, Stamp stamp,
+                                         bool twice) {
   send_time(link, ++link.sent) = now;
-  ++traffic_.sent;
   Encoder encoder{buffer_};
   encoder.put(Header{.is_challenge = !payload,
                      .formats = formats_,
@@ -263,17 +262,25 @@ Datagram Endpoint::seal(LinkIndex to, Bytes payload, LocalTime now, Stamp stamp)
                      .echoed_sequence = echoed.sequence,
                      .held = now - echoed.arrived,
                      .stamp = stamp,
-                     .host = link.peer.own_host});
+                     .host = link.peer.own_host,
+                     .silent_networks = silent_networks_of(link, now)});
   if (payload && !payload->empty()) encoder.put_raw(*payload);
   encoder.put(authenticate(link.peer.key, encoder.bytes()));
-  return {link.peer.id, echoed.address, encoder.bytes(), link.peer.host};
+  const Datagram frame{.to = link.peer.id,
+                       .address = echoed.address,
+                       .bytes = encoder.bytes(),
+                       .host = link.peer.host,
+                       .twice = twice,
+                       .second_ip = second_ip_of(link)};
+  traffic_.sent += frame.routes().size();
+  return frame;
 }
 
 std::optional<Datagram> Endpoint::next_challenge(LocalTime now, Stamp stamp) {
   if (challenges_.empty()) return std::nullopt;
   const PendingChallenge due = challenges_.back();
   challenges_.pop_back();
-  return seal(links_[due.to], due.received, std::nullopt, now, stamp);
+  return seal(links_[due.to], due.received, std::nullopt, now, stamp, false);
 }
 
 std::array<Tag, 2> Endpoint::secrets(Instance node, Hash nonce) const {

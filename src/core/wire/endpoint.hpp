@@ -13,6 +13,10 @@
 //   - Any other authentic frame is answered with a challenge: a frame without a payload, which
 //     gives the sender something recent to echo.
 //
+// Networks. A frame may come once over each of two networks, and the window discards the later
+// copy, as in PRP (IEC 62439-3). It notes which network brought each, so that a dead network is
+// noticed while the other still serves.
+//
 // Time. The same echo measures a round trip, so every frame is also a clock reading
 // (core/clock/remote_clock.hpp).
 //
@@ -33,6 +37,7 @@
 #include "core/base/time.hpp"
 #include "core/base/working_set.hpp"
 #include "core/wire/header.hpp"
+#include "core/wire/replay_window.hpp"
 #include "core/wire/row.hpp"
 
 namespace tidal {
@@ -49,14 +54,14 @@ class Endpoint {
   };
 
   Endpoint(NodeId self, Incarnation incarnation, Hash schedule, std::span<const Peer> peers,
-           Address address = {}, Formats formats = {});
+           Address address = {}, Formats formats = {}, NetworkIndex networks = 1);
 
   // Checks a frame. Returns null if it is dropped. The result is valid until the next call.
-  const Opened* open(Bytes bytes, LocalTime arrived);
+  const Opened* open(Bytes bytes, LocalTime arrived, NetworkIndex network = 0);
   [[nodiscard]] const Opened& opened() const { return opened_; }
 
   // Makes a frame. Call it just before sending, because any delay counts as time on the wire.
-  Datagram seal(LinkIndex to, Bytes payload, LocalTime now, Stamp stamp = {});
+  Datagram seal(LinkIndex to, Bytes payload, LocalTime now, Stamp stamp = {}, bool twice = false);
 
   // The challenges that `open` has queued. Send them all after each batch of datagrams.
   std::optional<Datagram> next_challenge(LocalTime now, Stamp stamp = {});
@@ -108,7 +113,7 @@ class Endpoint {
     Peer peer;
     std::uint64_t sent = 0;  // the last sequence number used
     ReceivedFrame newest;
-    std::uint64_t seen = 0;  // the replay window: bit n is set if frame `newest` - n has arrived
+    ReplayWindow window;                   // which ends at `newest`
     std::uint64_t sent_before_switch = 0;  // `sent` when the link last switched incarnation
     std::uint64_t last_stale = 0;          // as the frames of a handshake are; they were not lost
     std::optional<LocalTime> challenged_at;
@@ -125,18 +130,22 @@ class Endpoint {
   [[nodiscard]] LinkIndex index_of(const Link& link) const;
   LocalTime& send_time(const Link& link, std::uint64_t sequence);
   Link* authentic_link(const Header& header, Bytes signed_bytes, Bytes tag_bytes);
-  bool is_fresh(Link& link, const Header& header, LocalTime arrived);
-  static bool check_replay_window(Link& link, const ReceivedFrame& received);
+  Novelty admit(Link& link, const Header& header, LocalTime arrived, NetworkIndex network);
+  [[nodiscard]] std::uint32_t second_ip_of(const Link& link) const {
+    return networks_ > 1 ? link.peer.second_ip : 0;
+  }
+  [[nodiscard]] SilentNetworks silent_networks_of(const Link& link, LocalTime now) const;
   void queue_challenge(Link& link, const ReceivedFrame& received);
   void describe(const Link& link, const Header& header, LocalTime arrived);
   // Without a payload, the frame is a challenge.
   Datagram seal(Link& link, const ReceivedFrame& echoed, std::optional<Bytes> payload,
-                LocalTime now, Stamp stamp);
+                LocalTime now, Stamp stamp, bool twice);
 
   // From here to `times_per_link_` is one region of the checksum.
   NodeId self_;
   Address address_;
   Formats formats_;
+  NetworkIndex networks_;
   Incarnation incarnation_;
   Hash schedule_;
   std::uint32_t times_per_link_;       // a power of two

@@ -1,8 +1,11 @@
-// A frame is a Header, a payload and a Tag over both. core/wire/endpoint.hpp says what the header
-// is for, and core/link/whole_rows.hpp what the payload holds.
+// A datagram is one frame: a Header, a payload and a Tag over both. core/wire/endpoint.hpp says
+// what the header is for, and core/link/whole_rows.hpp what the payload holds.
 #pragma once
 
+#include <optional>
+
 #include "core/wire/datagram.hpp"
+#include "core/wire/link_health.hpp"
 
 namespace tidal {
 
@@ -24,7 +27,18 @@ struct Header {
   Duration held{};  // the hold time: from the echoed frame's arrival until this frame left
   Stamp stamp;
   HostId host = no_host;  // the sender's
+  // On which the sender no longer hears the receiver. A turbine reports to nobody else, so this is
+  // how its deafness comes to light.
+  SilentNetworks silent_networks = 0;
 };
+
+// For an I/O station that runs several groups' nodes at one address. Anyone may have written the
+// answer, so only that node's links can say whether the frame is authentic.
+inline std::optional<NodeId> addressee_of(Bytes datagram) {
+  Header header;
+  if (!Decoder{datagram}.get(header) || header.mark != frame_mark) return std::nullopt;
+  return header.to;
+}
 
 inline constexpr std::size_t header_and_tag_bytes = max_encoded_bytes<Header>() + sizeof(Tag);
 inline constexpr std::size_t payload_bytes = limits::frame_bytes - header_and_tag_bytes;

@@ -186,7 +186,6 @@ NodeConfig node_config_of(Instance self, const Schedule& schedule, const Keyring
                          .host = self.host,
                          .initially_assigned = self == schedule.initial_instance(self.node),
                          .was_added = !stages.empty() && self.node.unit >= stages.front().turbines,
-                         .has_stations = schedule.config.turbines_per_station > 1,
                          .instances = schedule.instances_of(self.node),
                          .spare_after = schedule.config.spare_after,
                          .ratings = type.ratings,

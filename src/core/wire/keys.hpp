@@ -92,7 +92,6 @@ struct NodeConfig {
   HostId host = no_host;
   bool initially_assigned = true;
   bool was_added = false;                                  // its unit was, by a stage
-  bool has_stations = false;                               // of more than one turbine
   Bounded<Instance, limits::hosts_per_replica> instances;  // of this node; the planned one is first
   Duration spare_after{};
   Ratings ratings;
@@ -102,6 +101,7 @@ struct NodeConfig {
   Group group{self.unit};
 
   [[nodiscard]] NodeId node() const { return group.node_of(self); }
+  [[nodiscard]] NetworkIndex networks() const { return second_ip != 0 ? 2 : 1; }
 };
 
 // The keyring must hold all of the node's links.

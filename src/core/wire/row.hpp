@@ -6,6 +6,7 @@
 
 #include "core/wire/datagram.hpp"
 #include "core/wire/frames.hpp"
+#include "core/wire/link_health.hpp"
 
 namespace tidal {
 
@@ -18,7 +19,7 @@ struct RowHead {
 };
 
 // A head and its message may take this much. With that, any row fits a frame of its own.
-inline constexpr std::size_t row_bytes = limits::frame_bytes - 96;
+inline constexpr std::size_t row_bytes = limits::frame_bytes - 97;
 // Of that, the message has this much, besides the byte that says its kind.
 inline constexpr std::size_t message_bytes = row_bytes - max_encoded_bytes<RowHead>() - 1;
 
@@ -34,8 +35,9 @@ struct Delivery {
   bool overtaken = false;    // a later frame of the sender's has been delivered already
   bool follows_gap = false;  // the sender's frame before this one has not arrived
   bool is_from_learner = false;
-  Formats formats;        // that the sender speaks
-  HostId host = no_host;  // the sender's
+  SilentNetworks silent_networks = 0;  // that have failed this link, in either direction
+  Formats formats;                     // that the sender speaks
+  HostId host = no_host;               // the sender's
   std::uint64_t sequence = 0;
   std::uint64_t echoed_sequence = 0;
   Message message;  // of a Row only. TimeOnly, if it was in a format that this node does not speak

@@ -160,7 +160,8 @@ GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& sc
           .types = schedule.config.types,
           .laws = laws,
           .first_stage = stages.empty() ? schedule.config.turbines : stages.front().turbines,
-          .horizon_cycles = schedule.config.timing.horizon_cycles};
+          .horizon_cycles = schedule.config.timing.horizon_cycles,
+          .networks = schedule.networks_of(NodeId::gateway(index))};
 }
 
 GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& schedule,
@@ -171,7 +172,7 @@ GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& sc
 
 Gateway::Gateway(const GatewayNodeConfig& node_config, Incarnation incarnation, Formats formats)
     : links_(node_config.self, incarnation, node_config.schedule, node_config.cycle_length,
-             node_config.peers, formats),
+             node_config.peers, formats, node_config.networks),
       view_(node_config.turbines, node_config.cycle_length, node_config.types,
             node_config.horizon_cycles),
       witness_(static_cast<GatewayIndex>(node_config.self.unit),
@@ -205,24 +206,25 @@ bool Gateway::check_delay(const Delivery& delivery, Duration delay) {
   return is_prompt;
 }
 
-void Gateway::hear_spare(const Delivery& frame, SilentNetworks silent, LocalTime arrived) {
+void Gateway::hear_spare(const Delivery& frame, LocalTime arrived) {
   const HostId spare = frame.from.unit;
-  view_.observe_path(spare, silent, arrived);
+  view_.observe_path(spare, frame.silent_networks, arrived);
   if (std::holds_alternative<TimeOnly>(frame.message)) spare_reports_.erase(spare);
   if (const auto* report = std::get_if<SpareReport>(&frame.message))
     spare_reports_[spare] = *report;
 }
 
-void Gateway::receive(Bytes bytes, LocalTime arrived, SilentNetworks silent) {
-  links_.open(bytes, arrived);
-  while (const Delivery* delivery = links_.next()) read(*delivery, arrived, silent);
+void Gateway::receive(Bytes bytes, LocalTime arrived, NetworkIndex network) {
+  links_.open(bytes, arrived, network);
+  while (const Delivery* delivery = links_.next()) read(*delivery, arrived);
 }
 
-void Gateway::read(const Delivery& delivery, LocalTime arrived, SilentNetworks silent) {
+void Gateway::read(const Delivery& delivery, LocalTime arrived) {
   const NodeId from = delivery.from;
-  if (from.is_monitor()) hear_spare(delivery, silent, arrived);
+  if (from.is_monitor()) hear_spare(delivery, arrived);
   if (!from.is_replica()) return;
-  view_.observe_path(links_.assignment(from.unit).hosts[from.index], silent, arrived);
+  view_.observe_path(links_.assignment(from.unit).hosts[from.index], delivery.silent_networks,
+                     arrived);
   const auto observe_stop = [&](SavedStop saved) {
     if (!delivery.overtaken) view_.observe(delivery.from, saved, arrived);
   };

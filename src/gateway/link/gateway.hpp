@@ -19,7 +19,6 @@
 #include <vector>
 
 #include "core/link/array_links.hpp"
-#include "core/link/link_layer.hpp"
 #include "gateway/link/array_view.hpp"
 #include "gateway/link/drainer.hpp"
 #include "gateway/link/export_controller.hpp"
@@ -43,6 +42,7 @@ struct GatewayNodeConfig {
   Laws laws;
   TurbineId first_stage = 0;
   std::int64_t horizon_cycles = 0;
+  NetworkIndex networks = 1;
 };
 
 GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& schedule,
@@ -60,7 +60,7 @@ class Gateway {
   // The incarnation is random and never zero. It also goes into the request ids that it makes.
   Gateway(const GatewayNodeConfig& node_config, Incarnation incarnation, Formats formats = {});
 
-  void receive(Bytes bytes, LocalTime arrived, SilentNetworks silent = 0);
+  void receive(Bytes bytes, LocalTime arrived, NetworkIndex network = 0);
 
   // Called with each report, after the view has been updated from it.
   using ReportListener =
@@ -124,8 +124,6 @@ class Gateway {
   [[nodiscard]] Formats formats() const { return links_.formats(); }
   [[nodiscard]] const Traffic& traffic() const { return links_.traffic(); }
   // Its shell counts these.
-  [[nodiscard]] const LinkCounts& link_counts() const { return link_counts_; }
-  void add(const LinkCounts& counts) { link_counts_ += counts; }
 
   // Takes new keys, or a new plan's turbines and links.
   void relink(const GatewayNodeConfig& node_config);
@@ -176,10 +174,10 @@ class Gateway {
   void send_to_unit(TurbineId turbine, const auto& message, LocalTime until = LocalTime::max());
   void order_unit(TurbineId turbine, const auto& order, LocalTime now);
   [[nodiscard]] Recollection recollection_of(TurbineId turbine) const;
-  void read(const Delivery& delivery, LocalTime arrived, SilentNetworks silent);
+  void read(const Delivery& delivery, LocalTime arrived);
   bool check_delay(const Delivery& delivery, Duration delay);
   void bear_witness(NodeId replica, const Report& report, LocalTime now);
-  void hear_spare(const Delivery& frame, SilentNetworks silent, LocalTime arrived);
+  void hear_spare(const Delivery& frame, LocalTime arrived);
   [[nodiscard]] std::optional<Reconfiguration> lost_raise(TurbineId turbine, const Report& report,
                                                           LocalTime now) const;
   [[nodiscard]] bool is_ready_to_vouch(TurbineId turbine, LocalTime now) const;
@@ -217,7 +215,6 @@ class Gateway {
   [[nodiscard]] std::size_t waiting_at(TurbineId turbine) const;
 
   ArrayLinks links_;
-  LinkCounts link_counts_;
   SendTimes send_times_;
   ArrayView view_;
   Witness witness_;

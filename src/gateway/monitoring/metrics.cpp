@@ -140,13 +140,13 @@ void add_headroom(Exposition& out, std::span<const HostSnapshot> hosts) {
   const auto each = [&](std::string_view name, std::string_view help, auto figure) {
     out.metric(name, help);
     for (std::size_t id = 0; id < hosts.size(); ++id) {
-      if (const auto lane = hosts[id].busiest_lane) out.value("host", id, figure(*lane));
+      if (const auto load = hosts[id].worst_load) out.value("host", id, figure(*load));
     }
   };
-  each("host_busy_ratio", "The share of the time for which its busiest lane is busy.",
-       [](LaneLoad lane) { return lane.busy_percent / 100.0; });
-  each("host_shed_units", "The most units that one of its lanes has no time for.",
-       [](LaneLoad lane) { return int{lane.shed_units}; });
+  each("host_busy_ratio", "The share of a cycle that its slowest controller needs.",
+       [](CpuLoad load) { return load.busy_percent / 100.0; });
+  each("host_shed_units", "The most units that one of its controllers has no time for.",
+       [](CpuLoad load) { return int{load.shed_units}; });
 }
 
 void add_networks(Exposition& out, std::span<const NetworkHealth> networks) {
@@ -256,8 +256,7 @@ void add_snapshot_metrics(Exposition& out, const Snapshot& snapshot) {
 }
 
 void add_metrics_route(Router& router, Monitoring& monitoring, const OutcomeCounts& outcomes,
-                       const Traffic& traffic, const LinkCounts& link_counts, Ledgers& ledgers,
-                       const CallCounts& calls) {
+                       const Traffic& traffic, Ledgers& ledgers, const CallCounts& calls) {
   const auto get_metrics = [&](const Call& call) {
     const Snapshot snapshot = monitoring.snapshot();
     Exposition out;
@@ -266,7 +265,7 @@ void add_metrics_route(Router& router, Monitoring& monitoring, const OutcomeCoun
         .value(in_s(monitoring.schedule().config.timing.clock_bound));
     add_alarms(out, monitoring.alarms().counts(snapshot.clocks));
     add_requests(out, outcomes);
-    add_traffic(out, link_counts.added_to(traffic));
+    add_traffic(out, traffic);
     add_ledgers(out, ledgers);
     calls.add_to(out);
     call.respond(text_response("text/plain; version=0.0.4", std::move(out).text()));

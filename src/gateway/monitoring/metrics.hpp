@@ -71,7 +71,6 @@ void add_snapshot_metrics(Exposition& out, const Snapshot& snapshot);
 
 // Adds GET /metrics. All of these must outlive the router.
 void add_metrics_route(Router& router, Monitoring& monitoring, const OutcomeCounts& outcomes,
-                       const Traffic& traffic, const LinkCounts& link_counts, Ledgers& ledgers,
-                       const CallCounts& calls);
+                       const Traffic& traffic, Ledgers& ledgers, const CallCounts& calls);
 
 }  // namespace tidal::gateway

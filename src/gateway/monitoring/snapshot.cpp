@@ -49,9 +49,9 @@ void count_report(HostSnapshot& host, const Report& report) {
   host.builds.insert(report.build);
   if (report.disk_failing) ++host.failing_disks;
   host.is_losing_records = host.is_losing_records || report.losing_records;
-  const LaneLoad before = host.busiest_lane.value_or(LaneLoad{});
-  host.busiest_lane = {std::max(before.busy_percent, report.links.lane.busy_percent),
-                       std::max(before.shed_units, report.links.lane.shed_units)};
+  const CpuLoad before = host.worst_load.value_or(CpuLoad{});
+  host.worst_load = {std::max(before.busy_percent, report.links.cpu.busy_percent),
+                     std::max(before.shed_units, report.links.cpu.shed_units)};
   if (report.synchronized) {
     host.clock_bound = std::max(report.clock_error, host.clock_bound.value_or(0ns));
   } else {
@@ -175,7 +175,7 @@ Json host_json(std::size_t index, const HostConfig& config, const HostSnapshot& 
           {"leaders", host.leaders},
           {"unsure_clocks", host.unsynchronized_clocks},
           {"failing_disks", host.failing_disks},
-          {"busy_percent", host.busiest_lane ? Json(host.busiest_lane->busy_percent) : Json{}},
+          {"busy_percent", host.worst_load ? Json(host.worst_load->busy_percent) : Json{}},
           {"lacks_headroom", host.lacks_headroom()},
           {"clock_bound_us", in_us(host.clock_bound)},
           {"clock_offset_us", nullptr}};

@@ -48,9 +48,9 @@ struct HostSnapshot {
   int unsynchronized_clocks = 0;
   int failing_disks = 0;
   bool is_losing_records = false;
-  std::optional<LaneLoad> busiest_lane;  // each figure is the highest that any replica reports
-  std::optional<Duration> clock_bound;   // the widest among its synchronized replicas
-  std::set<Build> builds;                // of the replicas that report
+  std::optional<CpuLoad> worst_load;    // each figure is the highest that any replica reports
+  std::optional<Duration> clock_bound;  // the widest among its synchronized replicas
+  std::set<Build> builds;               // of the replicas that report
   HostHealth state = HostHealth::unknown;
   std::optional<Build> spare_build;  // of an idle spare's supervisor
   bool lacks_format = false;  // it is an idle spare that no unit in the array's format would take
@@ -60,11 +60,11 @@ struct HostSnapshot {
   }
   [[nodiscard]] bool is_idle_spare() const { return role == HostRole::spare && replicas.empty(); }
 
-  [[nodiscard]] bool is_shedding() const { return busiest_lane && busiest_lane->shed_units > 0; }
+  [[nodiscard]] bool is_shedding() const { return worst_load && worst_load->shed_units > 0; }
 
-  // A lane needs spare time, to catch up after a pause.
+  // A host needs spare time, to catch up after a pause.
   [[nodiscard]] bool lacks_headroom() const {
-    return is_shedding() || (busiest_lane && busiest_lane->busy_percent >= 80);
+    return is_shedding() || (worst_load && worst_load->busy_percent >= 80);
   }
 
   // It runs, but lacks the array's format or a law in service, or cannot save.

@@ -92,8 +92,8 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
   ledgers_.accounts().detain_while(
       [this](std::uint16_t other) { return !backfill_.has_all_of(other); });
   router_.set_proxies(setup_.schedule.config.gateways.at(setup_.index).trusted_proxies);
-  add_metrics_route(router_, monitoring_, order_routes_.outcomes(), gateway.traffic(),
-                    gateway.link_counts(), ledgers_, calls_);
+  add_metrics_route(router_, monitoring_, order_routes_.outcomes(), gateway.traffic(), ledgers_,
+                    calls_);
   router_.add_fixed("/", AccessRole::none, console_response(setup_.schedule.config));
   router_.add_fixed("/healthz", AccessRole::none, json_response(R"({"status":"ok"})"));
   router_.add_fixed("/openapi.json", AccessRole::none, json_response(description));
