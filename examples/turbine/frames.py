@@ -17,11 +17,12 @@ CHALLENGE, TIME_ONLY, SAMPLE, BACKLOG, VOTE, SAFE_STOP = range(6)
 LEAP = 23
 COLD, UNSYNCHRONIZED, SYNCHRONIZED = range(3)
 
-HEADER = struct.Struct("<c?BQHBHBIHQQQQqqBH")
+HEADER = struct.Struct("<c?BQHBHBIHQQQQqqBHB")
 Header = namedtuple(
     "Header",
     "mark is_challenge newest_format schedule from_unit from_index to_unit to_index ip port "
-    "incarnation sequence echoed_incarnation echoed_sequence held_ns time_ns state host",
+    "incarnation sequence echoed_incarnation echoed_sequence held_ns time_ns state host "
+    "silent_networks",
 )
 ROW_PREFIX = struct.Struct("<HH")  # the unit, and the size of the rest of the row
 ROW_HEAD = "BQq?Q3HB"  # from the format to the kind of message

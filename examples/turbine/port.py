@@ -7,13 +7,13 @@ import struct
 import time
 from collections import namedtuple
 
-import envelope
 import frames
 from assignment import AssignedLinks
 from clock import oscillator_ns
 
 SO_TIMESTAMPNS = 35  # Linux's number, which Python does not name
 EXPEDITED = 46 << 2  # the DSCP
+LONGEST_BYTES = 1472
 TIMESPEC = struct.Struct("ll")
 
 # `ahead` is how far its frame is past the newest before it: 1, unless frames are lost or overtaken.
@@ -38,24 +38,21 @@ class Port:
         arrived_ns = 0
         while arrived_ns < deadline_ns and self._readable_by(deadline_ns):
             datagram, arrived_ns = self._receive()
-            for packed in envelope.unpack(datagram):
-                yield from self._deliver(packed, arrived_ns)
+            yield from self._deliver(datagram, arrived_ns)
 
-    def _deliver(self, packed, arrived_ns):
-        frame = frames.unseal(packed.frame, self.schedule, self.unit, self.links.all)
+    def _deliver(self, datagram, arrived_ns):
+        frame = frames.unseal(datagram, self.schedule, self.unit, self.links.all)
         if not frame:
             return
         header = frame.header
         link = self.links.all[header.from_index, header.host]
-        if not packed.is_packed_with(link.keys):
-            return
         is_known = header.incarnation == link.newest.incarnation
         ahead = header.sequence - link.newest.sequence if is_known else 1
         if not link.admit(header, arrived_ns):
             return
         left_ns = link.left_ns.get(header.echoed_sequence)
         if left_ns and link in self.links.assigned():
-            self.clock.read(header, left_ns, arrived_ns - packed.waited_ns)
+            self.clock.read(header, left_ns, arrived_ns)
         for row in frame.rows:
             if self.links.admit(row, link):
                 yield Delivery(header, row, self.links.seats().index(link), arrived_ns, ahead)
@@ -80,7 +77,7 @@ class Port:
 
     def _receive(self):
         datagram, [(_, _, stamp)], _, _ = self.socket.recvmsg(
-            envelope.LONGEST_BYTES, socket.CMSG_SPACE(TIMESPEC.size)
+            LONGEST_BYTES, socket.CMSG_SPACE(TIMESPEC.size)
         )
         # The kernel stamps by the wall clock, so only the stamp's age carries over.
         seconds, nanoseconds = TIMESPEC.unpack(stamp)
@@ -109,8 +106,9 @@ class Port:
             self.clock.at(now_ns),
             self.clock.state,
             frames.NO_HOST,
+            0,  # No network is silent, since this turbine is on only one.
         )
-        datagram = envelope.pack(frames.seal(header, row, link.keys[0]), link.keys[0])
+        datagram = frames.seal(header, row, link.keys[0])
         try:
             for _ in range(copies):
                 self._send_datagram(datagram, destination)

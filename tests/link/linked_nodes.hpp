@@ -19,7 +19,6 @@ struct SentFrame {
 
 struct LinkedNode {
   static constexpr Duration cycle = 10ms;
-  static constexpr Duration routine_wait = 4ms;
   static constexpr LinkKey key{1};
 
   LinkedNode(Instance own, std::vector<Peer> all) : self(own), peers(std::move(all)) { restart(); }
@@ -28,8 +27,7 @@ struct LinkedNode {
     links.emplace(LinksStart{.self = self.node,
                              .incarnation = Incarnation{++starts},
                              .cycle = cycle,
-                             .formats = formats,
-                             .routine_wait = routine_wait},
+                             .formats = formats},
                   peers);
   }
 

@@ -71,13 +71,12 @@ TEST_P(Rows, ThatAwaitASaveHaveAFrameOfTheirOwnWhichNoOtherNeeds) {
   EXPECT_THAT(kinds_of(receiver.receive(frames[1].bytes, now)), ElementsAre(kind_of<Heartbeat>()));
 }
 
-TEST_P(Rows, MayWaitOnlyIfNothingAwaitsAnyOfThem) {
+TEST_P(Rows, MakeAFrameACommandIfAnyOfThemIsOne) {
   sender.post(first, Heartbeat{});
-  EXPECT_EQ(sender.transmit(now).at(0).datagram.may_wait, LinkedNode::routine_wait);
+  EXPECT_FALSE(sender.transmit(now).at(0).datagram.has_command);
   sender.post(first, Heartbeat{});
   sender.post(first, Vote{.ballot = Ballot{}});
   const Datagram frame = sender.transmit(now).at(0).datagram;
-  EXPECT_EQ(frame.may_wait, 0ns);
   EXPECT_TRUE(frame.has_command);
 }
 

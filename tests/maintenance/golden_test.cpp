@@ -255,7 +255,7 @@ Pins pins_of_this_build() {
     pin(format, "holds", history_of_held_units(format));
   }
   // These are read before their format is known, or are signed by one node for a third.
-  pin("every", "envelopes",
+  pin("every", "headers",
       shapes_of<Header, Layout, RowHead, Tag, Command, ChunkHeader, ProbeRequest, ProbeReply>(
           first_format));
   // A turbine's recordings of its stops name no format, and are written in that of format 12.

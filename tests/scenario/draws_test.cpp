@@ -3,7 +3,6 @@
 
 #include <set>
 
-#include "core/link/link_layer.hpp"
 #include "core/link/node_links.hpp"
 #include "core/schedule/plan.hpp"
 #include "lab/scenario/network_faults.hpp"
@@ -81,34 +80,29 @@ TEST(ClockErrors, AtTheExtremesDriftBothWaysAndStartApart) {
   EXPECT_LE(*offsets.rbegin(), 1s);
 }
 
-TEST(Garbage, ReachesEachOfAPortsDefencesAndPassesNone) {
+TEST(Garbage, ReachesEachOfANodesDefencesAndPassesNone) {
   const Schedule schedule = plan(array_config({.array = {.turbines = 1, .hosts = 3}}));
   const NodeId victim_id = NodeId::replica(0, 0);
   const NodeId peer_id = NodeId::turbine(0);
-  LinkLayer port{2, 1};
-  for (const NodeId node : {victim_id, peer_id}) {
-    port.relink(node, peers_of(node, schedule, SiteKey{}));
-  }
-  NodeLinks peer{{peer_id, Incarnation{2}, schedule.timing_fingerprint, Timing{}.cycle},
-                 peers_of(peer_id, schedule, SiteKey{})};
+  const auto links_of = [&](NodeId node, Incarnation incarnation) {
+    return NodeLinks{{node, incarnation, schedule.timing_fingerprint, Timing{}.cycle},
+                     peers_of(node, schedule, SiteKey{})};
+  };
+  NodeLinks victim = links_of(victim_id, Incarnation{1});
+  NodeLinks peer = links_of(peer_id, Incarnation{2});
   GarbageGenerator generator{schedule, victim_id, Random{1}};
-  int passed = 0;
-  const auto count = [&](const UnpackedFrame&) { ++passed; };
-  for (int sent = 0; sent < 5; ++sent) {
+  for (int sent = 0; sent < 6; ++sent) {
     peer.touch(schedule.planned(victim_id));
-    port.put(peer_id, peer.transmit({}).value(), {});
-    while (const auto envelope = port.next_envelope({})) {
-      generator.capture(envelope->bytes);
-      port.unpack(envelope->bytes, 0, {}, count);
-    }
+    const Bytes frame = peer.transmit({}).value().bytes;
+    generator.capture(frame);
+    victim.open(frame, {});
+    while (const auto challenge = victim.transmit({})) peer.open(challenge->bytes, {});
   }
-  ASSERT_EQ(passed, 5);
-  for (int sent = 0; sent < 1000; ++sent) port.unpack(generator.next(), 0, {}, count);
-  EXPECT_EQ(passed, 5);
-  const LinkCounts counts = port.take_counts(victim_id);
-  EXPECT_GT(counts.malformed, 100U);
-  EXPECT_GT(counts.forged, 100U);
-  EXPECT_GT(counts.repeated, 100U);
+  ASSERT_EQ(victim.traffic().delivered, 5U);
+  for (int sent = 0; sent < 1000; ++sent) EXPECT_EQ(victim.open(generator.next(), {}), nullptr);
+  EXPECT_GT(victim.traffic().malformed, 100U);
+  EXPECT_GT(victim.traffic().forged, 100U);
+  EXPECT_GT(victim.traffic().stale, 100U);
 }
 
 }  // namespace

@@ -40,14 +40,14 @@ TEST(Groups, DivideEachStation) {
   EXPECT_EQ(schedule.address_of(NodeId::turbine(11)), schedule.address_of(NodeId::turbine(0)));
 }
 
-TEST(Groups, OfFiftyEachHaveALaneAndShareTheLeadEvenly) {
+TEST(Groups, OfFiftyEachHaveAPortAndShareTheLeadEvenly) {
   const Schedule schedule = plan(with_loopback_spares(grouped(1000, 3, 50, 50), 1));
   for (HostId host = 0; host < 4; ++host) {
-    std::set<Address> lanes;
+    std::set<Address> ports;
     for (const NodeId node : schedule.controllers_on(host % 3)) {
-      lanes.insert(schedule.address_of(Instance{node, host}));
+      ports.insert(schedule.address_of(Instance{node, host}));
     }
-    EXPECT_EQ(lanes.size(), 20U);
+    EXPECT_EQ(ports.size(), 20U);
   }
   std::vector<HostStats> hosts = placement_stats_of(schedule).hosts;
   hosts.pop_back();

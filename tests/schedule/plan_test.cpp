@@ -93,7 +93,7 @@ TEST(Plan, RefusesImpossibleSizes) {
 }
 
 TEST(Plan, RefusesPortsPastTheLast) {
-  ArrayConfig config = loopback_config(4 * replicas_per_lane, 3);
+  ArrayConfig config = loopback_config(4, 3);
   config.hosts[1].ports.first_port = 65'532;
   EXPECT_EQ(refusal_of([&] { plan(config); }), "");
   config.hosts[1].ports.first_port = 65'533;

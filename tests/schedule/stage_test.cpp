@@ -215,32 +215,25 @@ TEST(Stage, IsPlannedTheSameByEveryBuild) {
     }
   }
   EXPECT_EQ(static_cast<std::uint64_t>(hash), 10571215027169696U);
-  // This is what releases from before the lanes give.
+  // Every release has placed them so.
   EXPECT_EQ(static_cast<std::uint64_t>(without_ports), 13552404450595850661U);
 }
 
-TEST(Lanes, OfThreeHostsHoldTheSameUnitsThroughAStage) {
-  const Schedule schedule = plan(grown(loopback_config(120, 3), 80, 0, 200));
-  for (const UnitPlan& unit : schedule.units) {
-    const std::uint16_t port = unit.replicas[0].address.port;
-    for (const ReplicaPlan& replica : unit.replicas) EXPECT_EQ(replica.address.port, port);
+TEST(Stage, LeavesEachControllerThatStaysAtItsPortAndGivesNoOtherThePortOfOneThatLeaves) {
+  const ArrayConfig config = loopback_config(120, 4);
+  const Schedule before = plan(config);
+  const Schedule after = plan(grown(config, 80, 3, 200));
+  std::map<Address, NodeId> owners;
+  for (HostId host = 0; host < 4; ++host) {
+    for (const NodeId node : before.controllers_on(host)) owners[before.address_of(node)] = node;
   }
-}
-
-TEST(Lanes, HoldWholeBatchesThatEachHaveOneStationAndAPhaseOfTheirOwn) {
-  ArrayConfig config = loopback_config(1000, 3);
-  config.turbines_per_station = 50;
-  std::map<std::pair<Address, Duration>, std::vector<Address>> stations;
-  const Schedule schedule = plan(config);
-  for (const TurbineId turbine : config.turbines_in_service()) {
-    const UnitPlan& unit = schedule.units[turbine];
-    for (const ReplicaPlan& replica : unit.replicas)
-      stations[{replica.address, unit.phase}].push_back(
-          schedule.address_of(NodeId::turbine(turbine)));
-  }
-  for (const auto& [where, batch] : stations) {
-    EXPECT_EQ(batch.size(), replicas_per_batch);
-    EXPECT_EQ(std::ranges::count(batch, batch.front()), std::ssize(batch));
+  ASSERT_EQ(owners.size(), 360U);
+  for (HostId host = 0; host < 7; ++host) {
+    for (const NodeId node : after.controllers_on(host)) {
+      EXPECT_EQ(owners.try_emplace(after.address_of(node), node).first->second, node);
+      const bool stays = node.unit < 120 && before.planned(node).host == host;
+      EXPECT_TRUE(!stays || after.address_of(node) == before.address_of(node));
+    }
   }
 }
 

@@ -71,20 +71,21 @@ TEST(OneNetwork, LatchesEveryTurbineIfItIsLostForLong) {
   EXPECT_EQ(play(scenario).report.figures.latched_stops, 8U);
 }
 
-TEST(Packing, AStationSavesDatagramsAndASecondNetworkDoublesThem) {
-  const auto datagrams = [](NetworkIndex networks, TurbineId turbines_per_station) {
-    return play(wired("", networks, turbines_per_station))
-        .report.figures.datagrams_per_turbine_cycle;
+TEST(Packing, AGroupSavesDatagramsAndASecondNetworkDoublesThem) {
+  const auto datagrams = [](NetworkIndex networks, TurbineId group_size) {
+    Scenario scenario = wired("", networks, group_size);
+    scenario.array.turbines_per_controller = group_size;
+    return play(scenario).report.figures.datagrams_per_turbine_cycle;
   };
   const double unpacked = datagrams(1, 1);
   EXPECT_LT(datagrams(1, 8), unpacked / 2);
   EXPECT_NEAR(datagrams(2, 1), 2 * unpacked, 0.5);
 }
 
-TEST(Packing, RoutineFramesStillShareDatagramsWhenJitterScattersTheWakes) {
+TEST(Packing, RowsStillShareDatagramsWhenJitterScattersTheWakes) {
   Scenario scenario = scenario_with("", {.turbines = 100, .setpoints_per_s = 0});
   scenario.array.hosts = 3;
-  scenario.array.turbines_per_station = 50;
+  scenario.array.turbines_per_station = scenario.array.turbines_per_controller = 50;
   scenario.duration = 2s;
   scenario.timing.network_delay = scenario.timing.turbine_delay = 2ms;
   scenario.network = {.delay = 600us, .jitter = 2500us};

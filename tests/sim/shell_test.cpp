@@ -14,7 +14,8 @@ using Payload = std::vector<std::byte>;
 class Sleeper final : public SimulatedProcess {
  public:
   Sleeper(Environment& env, Wake wake)
-      : SimulatedProcess(env, {NodeId::replica(0, 0)}), asked(wake) {
+      : SimulatedProcess(env, env.schedule.planned(NodeId::replica(0, 0))), asked(wake) {
+    set_plan(env.schedule);
     set_wanted(true);
   }
 
@@ -25,7 +26,7 @@ class Sleeper final : public SimulatedProcess {
   void boot(DiskFate /*disk*/) override {}
   void halt() override {}
   void relink() override {}
-  void receive(const UnpackedFrame& /*frame*/, LocalTime /*arrived*/) override {}
+  void receive(Bytes /*bytes*/, LocalTime /*arrived*/, NetworkIndex /*network*/) override {}
   Wake advance(LocalTime /*now*/) override {
     ++turns;
     return asked;
@@ -42,7 +43,7 @@ class Shell : public testing::Test {
   int turns_with_one_datagram(Wake wake) {
     Sleeper sleeper{env, wake};
     pass(10ms);
-    sleeper.arrive({NodeId::turbine(0), sleeper.instance().node, Payload(8)});
+    sleeper.arrive(env.network.pack(Payload(8)));
     pass(10ms);
     return sleeper.turns;
   }

@@ -223,6 +223,7 @@ Novelty Endpoint::admit(Link& link, const Header& header, LocalTime arrived, Net
     link.window.restart(network);
     link.sent_before_switch = link.sent;
   } else {
+    if (!link.refused.note(header.incarnation, header.sequence)) return Novelty::stale;
     link.last_stale = header.sequence;
   }
   // A sender that has not proved itself fresh needs a challenge to echo. A sender that has just

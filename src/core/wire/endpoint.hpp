@@ -11,7 +11,7 @@
 //   - A link switches to another incarnation of the sender only on a frame that echoes something
 //     sent since the last switch. An earlier incarnation cannot have received that.
 //   - Any other authentic frame is answered with a challenge: a frame without a payload, which
-//     gives the sender something recent to echo.
+//     gives the sender something recent to echo. Challenges are rate-limited.
 //
 // Networks. A frame may come once over each of two networks, and the window discards the later
 // copy, as in PRP (IEC 62439-3). It notes which network brought each, so that a dead network is
@@ -116,6 +116,7 @@ class Endpoint {
     ReplayWindow window;                   // which ends at `newest`
     std::uint64_t sent_before_switch = 0;  // `sent` when the link last switched incarnation
     std::uint64_t last_stale = 0;          // as the frames of a handshake are; they were not lost
+    RefusedFrames refused;
     std::optional<LocalTime> challenged_at;
     std::uint32_t first_time = 0;  // where its part of `send_times_` begins
     bool is_listed = false;        // during `relink`

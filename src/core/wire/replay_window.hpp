@@ -1,7 +1,8 @@
-// Which of a peer's latest frames have arrived, and over which networks. Only frames that are known
-// to be authentic, and of the peer's present incarnation, may be shown to it.
+// What a link remembers in order to tell new frames from copies and recordings. Only frames that are
+// known to be authentic may be shown to it.
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "core/schedule/array_config.hpp"
@@ -15,6 +16,7 @@ enum class Novelty : std::uint8_t {
   stale,
 };
 
+// Which of the latest frames of the peer's present incarnation have arrived, and over which networks.
 class ReplayWindow {
  public:
   // For a new incarnation, whose first frame has come over this network. Earlier frames are stale.
@@ -64,6 +66,30 @@ class ReplayWindow {
 
   std::array<std::uint64_t, most_networks> seen_{};  // bit n stands for frame `newest` - n
   std::array<Lapse, most_networks> lapses_{};
+};
+
+// The highest frame that has been refused, of each of a few senders that have yet to prove
+// themselves. A live sender soon goes beyond its own. Recordings cannot, so they do not keep taking
+// the challenges that the live one needs.
+class RefusedFrames {
+ public:
+  // Returns whether this one is the highest so far.
+  bool note(Incarnation sender, std::uint64_t sequence) {
+    auto* known = std::ranges::find(highest_, sender, &HighestFrame::sender);
+    if (known == highest_.end()) *--known = {.sender = sender};
+    std::rotate(highest_.begin(), known, known + 1);
+    if (sequence <= highest_.front().sequence) return false;
+    highest_.front().sequence = sequence;
+    return true;
+  }
+
+ private:
+  struct HighestFrame {
+    Incarnation sender{};
+    std::uint64_t sequence = 0;
+  };
+
+  std::array<HighestFrame, 4> highest_{};  // the most recently seen is first
 };
 
 }  // namespace tidal

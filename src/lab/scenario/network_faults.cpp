@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "core/link/envelope.hpp"
 #include "core/link/node_links.hpp"
 
 namespace tidal::lab {
@@ -146,10 +145,7 @@ void GarbageGenerator::forge() {
   const Instance to = victim.instance();
   forger.post({&to, 1}, victim_.unit, {}, draw_harmful_message(random_));
   const Bytes frame = forger.transmit(LocalTime{}).value().bytes;
-  datagram_.resize(sizeof envelope_mark + packing_bytes + frame.size());
-  Encoder envelope{datagram_};
-  envelope.put(envelope_mark);
-  pack_frame(envelope, frame, {}, victim.key);
+  datagram_.assign(frame.begin(), frame.end());
 }
 
 void GarbageGenerator::reuse_capture() {

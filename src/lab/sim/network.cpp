@@ -13,11 +13,6 @@ bool has_garbage(const Scenario& scenario) {
 
 std::uint64_t key_of(Address address) { return std::uint64_t{address.ip} << 16U | address.port; }
 
-std::size_t most_nodes_beside(NodeId node, const Schedule& schedule) {
-  if (node.is_turbine()) return schedule.stations[schedule.station_of(node.unit)].turbines;
-  return node.is_replica() ? replicas_per_lane : 1;
-}
-
 }  // namespace
 
 // A host is known by its monitor's id, and a station by its first turbine.
@@ -30,12 +25,7 @@ MachineLinks& SimulatedNetwork::machine_of(Instance instance, const Schedule& sc
 
 SimulatedPort& SimulatedNetwork::port_of(Instance instance, const Schedule& schedule) {
   const NetworkAddresses addresses = schedule.on_each_network(schedule.address_of(instance));
-  SimulatedPort& port =
-      ports_
-          .try_emplace(addresses[0], env_, instance.host, machine_of(instance, schedule),
-                       most_nodes_beside(instance.node, schedule),
-                       static_cast<NetworkIndex>(addresses.size()))
-          .first->second;
+  SimulatedPort& port = ports_.try_emplace(addresses[0], env_, machine_of(instance, schedule)).first->second;
   for (const Address address : addresses) listeners_[key_of(address)] = &port;
   if (has_garbage(env_.scenario)) attacker_of(instance).port = &port;
   return port;
@@ -51,46 +41,40 @@ Packet& SimulatedNetwork::pack(Bytes bytes, NetworkIndex network) {
   return packet;
 }
 
-LinkLayer::ImpairmentNumbers SimulatedNetwork::impairments_between(Instance from, Instance to) {
-  LinkLayer::ImpairmentNumbers numbers{};
-  if (links_.empty()) return numbers;
-  for (NetworkIndex network = 0; network < env_.scenario.array.networks; ++network) {
-    const Impairment impairment = links_.between(from, to, network);
-    const auto known = std::ranges::find(impairments_, impairment);
-    numbers[network] = static_cast<std::uint16_t>(known - impairments_.begin());
-    if (known == impairments_.end()) impairments_.push_back(impairment);
-  }
-  return numbers;
+std::size_t SimulatedNetwork::send(Instance from, const Datagram& frame, MachineLinks& sender) {
+  const auto routes = frame.routes();
+  for (const Route route : routes) send_on(route, from, frame, sender);
+  return routes.size() * frame.bytes.size();
 }
 
-void SimulatedNetwork::send(const Envelope& envelope, MachineLinks& sender) {
-  const Destination& to = envelope.destination;
+void SimulatedNetwork::send_on(Route route, Instance from, const Datagram& frame, MachineLinks& sender) {
+  const Instance to{frame.to, frame.host};
   const auto& healthy = env_.scenario.network;
-  const auto listener = listeners_.find(key_of(to.address));
+  const auto listener = listeners_.find(key_of(route.address));
   const bool is_rated =
       mbit_s_ && (listener == listeners_.end() || &listener->second->machine() != &sender);
-  CopyDelays arrivals = draw_delays(impairments_[to.impairment], env_.random);
+  CopyDelays arrivals = draw_delays(links_.between(from, to, route.network), env_.random);
   if (is_rated) {
     const std::optional<Duration> queued =
-        sender.out.at(to.network).enqueue(envelope.bytes.size(), env_.now(), *mbit_s_);
+        sender.out.at(route.network).enqueue(frame.bytes.size(), env_.now(), *mbit_s_);
     if (!queued) arrivals.clear();
     for (Duration& delay : arrivals) delay += queued.value_or(0ns);
   }
-  if (env_.tracer) env_.tracer->envelope(env_.now(), envelope, arrivals);
+  if (env_.tracer) env_.tracer->datagram(env_.now(), frame, route.network, arrivals);
   if (arrivals.empty() || listener == listeners_.end()) return;
 
-  if (!attackers_.empty()) attacker_of(envelope.to).generator.capture(envelope.bytes);
-  const bool is_turbines = envelope.from.is_turbine() || envelope.to.node.is_turbine();
+  if (!attackers_.empty()) attacker_of(to).generator.capture(frame.bytes);
+  const bool is_turbines = from.node.is_turbine() || to.node.is_turbine();
   const Duration least = healthy.delay + (is_turbines ? healthy.turbine_extra : 0ns);
   constexpr Duration longest_loopback = 70us;
-  const bool stays_on_host = envelope.from.is_replica() && envelope.to.node.is_replica() &&
-                             envelope.from.unit != envelope.to.node.unit &&
-                             env_.schedule.planned(envelope.from).host == envelope.to.host;
+  const bool stays_on_host = from.node.is_replica() && to.node.is_replica() &&
+                             from.node.unit != to.node.unit &&
+                             env_.schedule.planned(from.node).host == to.host;
   for (const Duration delay : arrivals) {
     const Duration wire = least + draw_between(env_.random, 0ns, healthy.jitter);
     const Duration trip = (stays_on_host ? std::min(wire, longest_loopback) : wire) + delay;
     SimulatedPort& port = *listener->second;
-    Packet& packet = pack(envelope.bytes, to.network);
+    Packet& packet = pack(frame.bytes, route.network);
     if (is_rated) {
       env_.queue.after(trip, [this, &port, &packet] { queue_for(port, packet); });
     } else {

@@ -17,7 +17,7 @@ namespace tidal::lab::sim {
 
 struct Environment;
 
-// A datagram on its way, or a frame that waits in a process. The network owns and reuses all
+// A datagram on its way, or waiting in a socket. The network owns and reuses all
 // packets, so whoever holds one must pass it on or recycle it.
 struct Packet {
   // Eight cache lines in all. A longer payload goes on the heap.
@@ -40,9 +40,8 @@ class SimulatedNetwork {
   // The port at the instance's address. It is opened when it is first needed, and stays.
   SimulatedPort& port_of(Instance instance, const Schedule& schedule);
 
-  // Numbers what the link suffers on each network, for LinkLayer::put.
-  LinkLayer::ImpairmentNumbers impairments_between(Instance from, Instance to);
-  void send(const Envelope& envelope, MachineLinks& sender);
+  // Sends a datagram on each of the frame's routes, and returns how many bytes that makes.
+  std::size_t send(Instance from, const Datagram& frame, MachineLinks& sender);
 
   Packet& pack(Bytes bytes, NetworkIndex network = 0);
   void recycle(Packet& packet) { unused_.push_back(&packet); }
@@ -62,6 +61,7 @@ class SimulatedNetwork {
   };
 
   MachineLinks& machine_of(Instance instance, const Schedule& schedule);
+  void send_on(Route route, Instance from, const Datagram& frame, MachineLinks& sender);
   void queue_for(SimulatedPort& port, Packet& packet);
   Attacker& attacker_of(Instance victim);
   void flood(Attacker& attacker, NetworkIndex network, Duration mean_gap);
@@ -70,7 +70,6 @@ class SimulatedNetwork {
   std::map<NodeId, MachineLinks> machines_;
   std::map<Address, SimulatedPort> ports_;                       // by their addresses on network 0
   std::unordered_map<std::uint64_t, SimulatedPort*> listeners_;  // by every address
-  std::vector<Impairment> impairments_{Impairment{}};            // by number
   // If the scenario has any garbage, these capture frames from the start.
   std::map<Instance, Attacker> attackers_;
   LinkTable links_;

@@ -65,7 +65,7 @@ std::optional<Epoch> ControllerProcess::leader_epoch(TurbineId unit) const {
 
 void ControllerProcess::boot(DiskFate disk) {
   disk_.apply(disk);
-  const std::vector<NodeConfig> configs = linked_unit_configs();
+  const std::vector<NodeConfig> configs = unit_configs();
   store_.emplace(disk_, configs.front().group, 0, installed());
   std::vector<UnitStart> starts;
   for (const NodeConfig& config : configs) {
@@ -95,9 +95,9 @@ void ControllerProcess::halt() {
   disk_.close();
 }
 
-void ControllerProcess::receive(const UnpackedFrame& frame, LocalTime arrived) {
+void ControllerProcess::receive(Bytes bytes, LocalTime arrived, NetworkIndex network) {
   controller_->lose_rows(draw_lost_rows());
-  deliver(*controller_, frame, arrived);
+  controller_->receive(bytes, arrived, network);
 }
 
 Wake ControllerProcess::advance(LocalTime now) {
@@ -173,7 +173,7 @@ void StationProcess::serve_only(std::span<const NodeConfig> configs) {
 
 void StationProcess::boot(DiskFate disk) {
   const Scenario& scenario = env().scenario;
-  const std::vector<NodeConfig> configs = linked_unit_configs();
+  const std::vector<NodeConfig> configs = unit_configs();
   serve_only(configs);
   std::vector<StationUnit*> nodes;
   for (const NodeConfig& config : configs) {
@@ -211,15 +211,15 @@ void StationProcess::halt() {
 }
 
 void StationProcess::relink() {
-  const std::vector<NodeConfig> configs = linked_unit_configs();
+  const std::vector<NodeConfig> configs = unit_configs();
   station_->relink(configs);
   serve_only(configs);
 }
 
-void StationProcess::receive(const UnpackedFrame& frame, LocalTime arrived) {
+void StationProcess::receive(Bytes bytes, LocalTime arrived, NetworkIndex network) {
   if (!has_saved_) return;
   station_->lose_rows(draw_lost_rows());
-  deliver(*station_, frame, arrived);
+  station_->receive(bytes, arrived, network);
 }
 
 Wake StationProcess::advance(LocalTime now) {
@@ -326,7 +326,7 @@ gateway::GatewayNodeConfig GatewayProcess::node_config() const {
 }
 
 void GatewayProcess::boot(DiskFate disk) {
-  gateway_.emplace(with_port_linked(node_config()), incarnation(), installed());
+  gateway_.emplace(node_config(), incarnation(), installed());
   if (program_) return program_->boot(*gateway_);
   gateway_->witness().load({});
   if (disk == DiskFate::empty) export_orders_on_disk_.clear();
@@ -367,7 +367,7 @@ void GatewayProcess::record_log_entries() {
 
 void MonitorProcess::boot(DiskFate disk) {
   if (disk == DiskFate::empty) run_only({});
-  monitor_.emplace(with_port_linked(node_config()), incarnation(),
+  monitor_.emplace(node_config(), incarnation(),
                    std::vector(replicas_.begin(), replicas_.end()), local_now());
 }
 

@@ -8,7 +8,6 @@
 
 #include "core/group/controller.hpp"
 #include "core/group/station.hpp"
-#include "core/link/delivery.hpp"
 #include "core/unit/spare_monitor.hpp"
 #include "gateway/link/gateway.hpp"
 #include "gateway/link/key_table.hpp"
@@ -51,9 +50,9 @@ class ControllerProcess final : public SimulatedProcess {
 
   void boot(DiskFate disk) override;
   void halt() override;
-  void relink() override { controller_->relink(linked_unit_configs()); }
+  void relink() override { controller_->relink(unit_configs()); }
   bool finds_memory_corrupt() override;
-  void receive(const UnpackedFrame& frame, LocalTime arrived) override;
+  void receive(Bytes bytes, LocalTime arrived, NetworkIndex network) override;
   Wake advance(LocalTime now) override;
   std::optional<Datagram> transmit(LocalTime now) override { return controller_->transmit(now); }
   void record_log_entries() override;
@@ -105,7 +104,7 @@ class StationProcess final : public SimulatedProcess {
   void boot(DiskFate disk) override;
   void halt() override;
   void relink() override;
-  void receive(const UnpackedFrame& frame, LocalTime arrived) override;
+  void receive(Bytes bytes, LocalTime arrived, NetworkIndex network) override;
   Wake advance(LocalTime now) override;
   std::optional<Datagram> transmit(LocalTime now) override { return station_->transmit(now); }
   void record_log_entries() override;
@@ -170,9 +169,9 @@ class GatewayProcess final : public SimulatedProcess {
  private:
   void boot(DiskFate disk) override;
   void halt() override;
-  void relink() override { gateway_->relink(with_port_linked(node_config())); }
-  void receive(const UnpackedFrame& frame, LocalTime arrived) override {
-    deliver(*gateway_, frame, arrived);
+  void relink() override { gateway_->relink(node_config()); }
+  void receive(Bytes bytes, LocalTime arrived, NetworkIndex network) override {
+    gateway_->receive(bytes, arrived, network);
   }
   Wake advance(LocalTime now) override;
   std::optional<Datagram> transmit(LocalTime now) override { return gateway_->transmit(now); }
@@ -203,9 +202,9 @@ class MonitorProcess final : public SimulatedProcess {
  private:
   void boot(DiskFate disk) override;
   void halt() override { monitor_.reset(); }
-  void relink() override { monitor_->relink(with_port_linked(node_config())); }
-  void receive(const UnpackedFrame& frame, LocalTime arrived) override {
-    deliver(*monitor_, frame, arrived);
+  void relink() override { monitor_->relink(node_config()); }
+  void receive(Bytes bytes, LocalTime arrived, NetworkIndex network) override {
+    monitor_->receive(bytes, arrived, network);
   }
   Wake advance(LocalTime now) override;
   std::optional<Datagram> transmit(LocalTime now) override { return monitor_->transmit(now); }

@@ -1,11 +1,10 @@
-// Stands in for os::Port: the production LinkLayer of one address, which the controllers of a lane
-// or the groups of a station share. So frames are packed, copied and filtered as on a real machine,
-// and the network loses whole datagrams.
+// One address of the simulated network, and the processes that listen there. That is one process,
+// except at an I/O station, whose groups share an address.
 #pragma once
 
 #include <vector>
 
-#include "core/link/link_layer.hpp"
+#include "core/wire/datagram.hpp"
 #include "lab/sim/event_queue.hpp"
 #include "os/rated_link.hpp"
 
@@ -19,47 +18,33 @@ struct MachineLinks {
   std::array<os::RatedLink, most_networks> in;
 };
 
-class FrameReceiver {
+struct Packet;
+
+class PacketReceiver {
  public:
-  virtual ~FrameReceiver() = default;
-  virtual void arrive(const UnpackedFrame& frame) = 0;
+  virtual ~PacketReceiver() = default;
+  // It must recycle the packet in the end.
+  virtual void arrive(Packet& packet) = 0;
 };
 
 // As an EventHandler it takes the token of each Packet that arrives.
 class SimulatedPort final : public EventHandler {
  public:
-  SimulatedPort(Environment& env, HostId host, MachineLinks& machine, std::size_t most_nodes,
-                NetworkIndex networks)
-      : env_(env), host_(host), machine_(machine), links_(most_nodes, networks) {}
+  SimulatedPort(Environment& env, MachineLinks& machine) : env_(env), machine_(machine) {}
 
-  // Adds a node, or gives it new links.
-  void attach(NodeId node, std::span<const Peer> peers, FrameReceiver& receiver);
-  void detach(NodeId node);
-
-  // A frame waits a little for others to share its datagram. At a port with only one node it waits
-  // no longer than that node's wake lasts.
-  void put(NodeId from, const Datagram& frame, TrueTime sealed);
-  void on_wake_ended() {
-    if (receivers_.size() == 1) flush();
-  }
+  void attach(NodeId node, PacketReceiver& receiver) { receivers_.emplace_back(node, &receiver); }
+  void detach(const PacketReceiver& receiver);
 
   [[nodiscard]] MachineLinks& machine() const { return machine_; }
-  LinkCounts take_counts(NodeId node) { return links_.take_counts(node); }
 
   void handle(std::uint64_t token) override;
 
  private:
-  using NodeAndReceiver = std::pair<NodeId, FrameReceiver*>;
-
-  void flush();
+  using NodeAndReceiver = std::pair<NodeId, PacketReceiver*>;
 
   Environment& env_;
-  HostId host_;
   MachineLinks& machine_;
-  LinkLayer links_;
   std::vector<NodeAndReceiver> receivers_;
-  TrueTime flush_due_;
-  TrueTime rest_due_;  // the flush of the frames that may wait longer
 };
 
 }  // namespace tidal::lab::sim

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/wire/header.hpp"
 #include "lab/scenario/scenario.hpp"
 #include "lab/sim/trace.hpp"
 
@@ -23,15 +24,13 @@ SimulatedProcess::SimulatedProcess(Environment& env, Instance id)
       clock_error_(clock_error_of(env.scenario, id.node)),
       oscillator_(clock_error_, env.now()) {}
 
-void SimulatedProcess::link_port(std::span<const Peer> peers) {
-  if (port_ == nullptr) port_ = &env_.network.port_of(id_, schedule());
-  port_->attach(id(), peers, *this);
+void SimulatedProcess::listen() {
+  port_ = &env_.network.port_of(id_, schedule());
+  port_->attach(id(), *this);
 }
 
-std::vector<NodeConfig> SimulatedProcess::linked_unit_configs() {
-  std::vector<NodeConfig> configs = unit_configs_of(id_, schedule(), site_key);
-  link_port(configs.front().peers);
-  return configs;
+std::vector<NodeConfig> SimulatedProcess::unit_configs() const {
+  return unit_configs_of(id_, schedule(), site_key);
 }
 
 void SimulatedProcess::set_row_loss(TurbineId unit, double percent) {
@@ -75,7 +74,7 @@ void SimulatedProcess::start_incarnation() {
   if (rebooted) oscillator_ = {clock_error_, env_.now()};
   incarnation_ = Incarnation{env_.random.next() | 1U};
   effort_ = {};
-  link_counts_ = {};
+  listen();
   boot(std::exchange(fate_, DiskFate::keep));
   schedule_step(LoopStep::wake, env_.now() + draw_between(env_.random, 100us, 3ms));
 }
@@ -84,7 +83,7 @@ void SimulatedProcess::end_incarnation() {
   env_.trace(id_, killed_ ? "is killed" : "is ended by its host");
   record_traffic();
   halt();
-  if (port_ != nullptr) std::exchange(port_, nullptr)->detach(id());
+  std::exchange(port_, nullptr)->detach(*this);
   incarnation_ = {};
   wake_on_datagram_ = has_new_plan_ = false;
   latest_alarm_.reset();
@@ -129,21 +128,18 @@ void SimulatedProcess::record_for_each_unit(const Record& what) {
 
 void SimulatedProcess::record_traffic() {
   if (!is_alive() || traffic() == nullptr) return;
-  link_counts_ += port_->take_counts(id());
-  effort_.bytes_sent = link_counts_.bytes_sent;
-  record(id(), TrafficTotals{incarnation_, link_counts_.added_to(*traffic()), effort_});
+  record(id(), TrafficTotals{incarnation_, *traffic(), effort_});
 }
 
-void SimulatedProcess::arrive(const UnpackedFrame& frame) {
+void SimulatedProcess::arrive(Packet& packet) {
   const bool has_many_senders = id().is_gateway() || id().is_monitor();
   const std::size_t room = has_many_senders ? gateway_socket_datagrams : socket_datagrams;
-  if (!is_alive() || socket_.size() == room) return;
-  Packet& packet = env_.network.pack(frame.bytes);
-  socket_.push_back({&packet, env_.now(), frame});
-  socket_.back().frame.bytes = packet.bytes();
-  if (lane_ != nullptr && frame.from.is_turbine()) return lane_->on_sample(*this);
+  const auto is_beside = [&](const QueuedDatagram& each) { return each.packet->network == packet.network; };
+  if (socket_.size() >= room && std::cmp_greater_equal(std::ranges::count_if(socket_, is_beside), room))
+    return env_.network.recycle(packet);
+  socket_.push_back({&packet, env_.now()});
   if (wake_on_datagram_ && step_ == LoopStep::wake) interrupt();
-  if (latest_alarm_ && step_ == LoopStep::wake && !woken_early_ && frame.from.is_turbine()) {
+  if (latest_alarm_ && step_ == LoopStep::wake && !woken_early_ && is_from_station(packet)) {
     latest_alarm_.reset();
     const TrueTime due = std::max(on_tick(alarm_), env_.now()) + draw_lateness();
     if (due < step_at_) schedule_step(LoopStep::wake, due);
@@ -178,9 +174,9 @@ void SimulatedProcess::prefetch(std::uint64_t token) const {
 
 void SimulatedProcess::handle(std::uint64_t token) {
   if (token != step_token_) return;
-  if (lane_ != nullptr && !has_core_) {
+  if (pool_ != nullptr && !has_core_) {
     woken_early_ = true;  // it is awake, so that no input can wake it again
-    return lane_->core().ask(*this);
+    return pool_->ask(*this, id().unit);
   }
   switch (step_) {
     case LoopStep::wake: return drain_socket();
@@ -192,24 +188,22 @@ void SimulatedProcess::handle(std::uint64_t token) {
 
 void SimulatedProcess::on_core() {
   has_core_ = true;
+  if (work_left_) return schedule_step(step_, env_.now() + *std::exchange(work_left_, std::nullopt));
   Duration work = draw_cost(env_.scenario.cores.wake);
   work += draw_units_cost();
   schedule_step(step_, env_.now() + work);
 }
 
-void SimulatedProcess::join(SimulatedLane& lane) {
-  lane_ = &lane;
-  lane.add(*this, units());
-}
-
-// A new incarnation wakes by itself, and may have done so when the last one's call comes.
-void SimulatedProcess::ring() {
-  if (is_alive() && !std::exchange(woken_early_, true)) schedule_step(LoopStep::wake, env_.now());
+void SimulatedProcess::on_preempted() {
+  has_core_ = false;
+  work_left_ = step_at_ - env_.now();
+  ++step_token_;
 }
 
 void SimulatedProcess::leave_core() {
   has_core_ = false;
-  if (lane_ != nullptr) lane_->core().leave(*this);
+  work_left_.reset();
+  if (pool_ != nullptr) pool_->leave(*this);
 }
 
 Duration SimulatedProcess::draw_cost(Duration mean) {
@@ -235,10 +229,10 @@ void SimulatedProcess::drain_socket() {
     relink();
   }
   if (!socket_.empty()) idle_turns_ = 0;
-  for (const QueuedDatagram& each : socket_) receive(each.frame, oscillator_.read(each.arrived));
+  for (const QueuedDatagram& each : socket_) receive(each.packet->bytes(), oscillator_.read(each.arrived), each.packet->network);
   const int datagrams = static_cast<int>(socket_.size());
   const Duration work =
-      lane_ != nullptr ? draw_cost(env_.scenario.cores.receive * datagrams) : 2us * (1 + datagrams);
+      pool_ != nullptr ? draw_cost(env_.scenario.cores.receive * datagrams) : 2us * (1 + datagrams);
   clear_socket();
   schedule_step(LoopStep::advance, env_.now() + work);
 }
@@ -274,25 +268,28 @@ void SimulatedProcess::seal_next() {
   auto datagram = transmit(local_now());
   for (; datagram && datagram->after_save; datagram = transmit(local_now())) {
     held_frames_.push_back(
-        {*datagram, {datagram->bytes.begin(), datagram->bytes.end()}, env_.now()});
+        {*datagram, {datagram->bytes.begin(), datagram->bytes.end()}});
   }
   if (!datagram) return sleep();
   idle_turns_ = 0;
   sealed_ = &env_.network.pack(datagram->bytes);
   sealed_frame_ = *datagram;
   sealed_frame_.bytes = sealed_->bytes();
-  sealed_at_ = env_.now();
   if (pause_at_command_ && datagram->has_command) {
     record_for_each_unit(FaultInForce{});
     pause();
   }
   const Duration work =
-      lane_ != nullptr ? draw_cost(env_.scenario.cores.send) : draw_between(env_.random, 4us, 16us);
+      pool_ != nullptr ? draw_cost(env_.scenario.cores.send) : draw_between(env_.random, 4us, 16us);
   schedule_step(LoopStep::send, env_.now() + work);
 }
 
+void SimulatedProcess::send(const Datagram& frame) {
+  effort_.bytes_sent += env_.network.send(id_, frame, port_->machine());
+}
+
 void SimulatedProcess::send_sealed() {
-  port_->put(id(), sealed_frame_, sealed_at_);
+  send(sealed_frame_);
   env_.network.recycle(*std::exchange(sealed_, nullptr));
   seal_next();
 }
@@ -300,29 +297,27 @@ void SimulatedProcess::send_sealed() {
 void SimulatedProcess::release_held_frames(bool is_synced) {
   std::vector<HeldFrame> held = std::exchange(held_frames_, {});
   if (!is_synced || held.empty()) return;
-  for (auto& [frame, bytes, sealed] : held) {
+  for (auto& [frame, bytes] : held) {
     frame.bytes = bytes;
-    port_->put(id(), frame, sealed);
+    send(frame);
   }
-  port_->on_wake_ended();
 }
 
 void SimulatedProcess::sleep() {
   on_frames_sealed();
-  if (port_ != nullptr) port_->on_wake_ended();
   record_log_entries();
   woken_early_ = interrupted_ || (wake_on_datagram_ && !socket_.empty());
-  if (lane_ != nullptr) {
-    step_ = LoopStep::wake;
-    lane_->on_asleep(*this, alarm_, latest_alarm_.value_or(alarm_));
-    return leave_core();
-  }
-  const auto is_sample = [](const QueuedDatagram& each) { return each.frame.from.is_turbine(); };
+  const auto is_sample = [this](const QueuedDatagram& each) { return is_from_station(*each.packet); };
   if (latest_alarm_ && std::ranges::any_of(socket_, is_sample)) latest_alarm_.reset();
   const TrueTime alarm = latest_alarm_.value_or(alarm_);
   const bool at_once = woken_early_ || alarm <= env_.now();
   if (!at_once) leave_core();
   schedule_step(LoopStep::wake, at_once ? env_.now() + 1us : on_tick(alarm) + draw_lateness());
+}
+
+bool SimulatedProcess::is_from_station(const Packet& packet) const {
+  Header header;
+  return Decoder{packet.bytes()}.get(header) && header.from.is_turbine();
 }
 
 TrueTime SimulatedProcess::on_tick(TrueTime alarm) const {

@@ -8,8 +8,8 @@
 #include <stdexcept>
 
 #include "core/clock/node.hpp"
+#include "lab/sim/core_pool.hpp"
 #include "lab/sim/environment.hpp"
-#include "lab/sim/lane.hpp"
 #include "os/clocks.hpp"
 
 namespace tidal::lab::sim {
@@ -21,7 +21,7 @@ class BusyLoopError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-class SimulatedProcess : public FrameReceiver, private EventHandler, private CoreUser {
+class SimulatedProcess : public PacketReceiver, private EventHandler, private CoreUser {
  public:
   SimulatedProcess(Environment& env, Instance id);
 
@@ -32,10 +32,8 @@ class SimulatedProcess : public FrameReceiver, private EventHandler, private Cor
   void set_plan(const Schedule& schedule);
   [[nodiscard]] bool has_new_plan() const { return has_new_plan_; }
 
-  // From now on the lane wakes it. It works only while it has the lane's core, and pays the
-  // scenario's costs there.
-  void join(SimulatedLane& lane);
-  void ring();
+  // From now on it works only while it has one of these cores, and pays the scenario's costs there.
+  void share(CorePool& pool) { pool_ = &pool; }
 
   void start(DiskFate disk);
   virtual void warn_of_power_failure() {}  // only while it is alive, and just before a kill
@@ -51,7 +49,7 @@ class SimulatedProcess : public FrameReceiver, private EventHandler, private Cor
 
   void set_row_loss(TurbineId unit, double percent);
 
-  void arrive(const UnpackedFrame& frame) final;
+  void arrive(Packet& packet) final;
 
   void record_clock();
   void record_traffic();
@@ -72,7 +70,7 @@ class SimulatedProcess : public FrameReceiver, private EventHandler, private Cor
   virtual void halt() = 0;
   virtual void relink() = 0;
   virtual bool finds_memory_corrupt() { return false; }  // at each wake; true restarts the process
-  virtual void receive(const UnpackedFrame& frame, LocalTime arrived) = 0;
+  virtual void receive(Bytes bytes, LocalTime arrived, NetworkIndex network) = 0;
   virtual Wake advance(LocalTime now) = 0;
   virtual std::optional<Datagram> transmit(LocalTime now) = 0;
   virtual void on_frames_sealed() {}
@@ -82,14 +80,7 @@ class SimulatedProcess : public FrameReceiver, private EventHandler, private Cor
   [[nodiscard]] virtual Stamp stamp_of(TurbineId /*unit*/) const { return {}; }
   [[nodiscard]] virtual const Traffic* traffic() const = 0;  // null if it goes unrecorded
 
-  // Gives the process's port the links of a config, on that config's way to the node.
-  auto with_port_linked(auto config) {
-    link_port(config.peers);
-    return config;
-  }
-
-  // The same for the configs of a group's units.
-  std::vector<NodeConfig> linked_unit_configs();
+  [[nodiscard]] std::vector<NodeConfig> unit_configs() const;
 
   // For a `lose_rows` fault. Bit n is set if the group's nth unit is to lose its rows of a frame.
   std::uint64_t draw_lost_rows();
@@ -126,22 +117,21 @@ class SimulatedProcess : public FrameReceiver, private EventHandler, private Cor
   struct QueuedDatagram {
     Packet* packet = nullptr;
     TrueTime arrived;
-    UnpackedFrame frame;  // its bytes are the packet's
   };
 
   // The bytes of `frame` are set when it is sent.
   struct HeldFrame {
     Datagram frame;
     std::vector<std::byte> bytes;
-    TrueTime sealed;
   };
 
-  void link_port(std::span<const Peer> peers);
+  void listen();
   void start_incarnation();
   void end_incarnation();
   void handle(std::uint64_t token) final;
   void prefetch(std::uint64_t token) const final;
   void on_core() final;
+  void on_preempted() final;
   void leave_core();
   Duration draw_cost(Duration mean);
   Duration draw_units_cost();
@@ -151,8 +141,10 @@ class SimulatedProcess : public FrameReceiver, private EventHandler, private Cor
   void clear_socket();
   void advance_node();
   void seal_next();
+  void send(const Datagram& frame);
   void send_sealed();
   void sleep();
+  [[nodiscard]] bool is_from_station(const Packet& packet) const;
   [[nodiscard]] TrueTime on_tick(TrueTime alarm) const;
   Duration draw_lateness();
   Duration draw_overload_delay(double chance);
@@ -176,7 +168,8 @@ class SimulatedProcess : public FrameReceiver, private EventHandler, private Cor
   bool pause_at_command_ = false;
   bool hogged_ = false;
   bool has_core_ = false;
-  SimulatedLane* lane_ = nullptr;  // null if it has a core to itself
+  CorePool* pool_ = nullptr;  // null if it has a core to itself
+  std::optional<Duration> work_left_;  // before its next step, while it is preempted
   Formats installed_;
   std::uint32_t idle_turns_ = 0;
   Effort effort_;
@@ -184,10 +177,8 @@ class SimulatedProcess : public FrameReceiver, private EventHandler, private Cor
   TrueTime advanced_;
   std::optional<TrueTime> latest_alarm_;  // while it waits for its turbine; see Wake
   TrueTime alarm_;
-  LinkCounts link_counts_;
   SimulatedPort* port_ = nullptr;
   Datagram sealed_frame_;  // its bytes are those of `sealed_`
-  TrueTime sealed_at_;
   Packet* sealed_ = nullptr;  // until it is sent
   std::vector<HeldFrame> held_frames_;
   std::map<TurbineId, double> row_loss_percent_;

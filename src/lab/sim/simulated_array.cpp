@@ -1,5 +1,7 @@
 #include "lab/sim/simulated_array.hpp"
 
+#include <numeric>
+
 namespace tidal::lab::sim {
 namespace {
 
@@ -28,28 +30,25 @@ SimulatedArray::SimulatedArray(Environment& env)
   every(clock_probe_period, &SimulatedProcess::record_traffic);
 }
 
-// Consecutive lanes of the first plan share a core. A controller that starts elsewhere has its own.
+// The first plan's active hosts share the cores, in as many equal pools as they can form. So each
+// has its own, if the cores divide among them. A controller that starts elsewhere has a core to itself.
 void SimulatedArray::share_cores() {
-  const std::size_t count = env_.scenario.cores.count;
-  if (count == 0) return;
-  while (cores_.size() < count) cores_.emplace_back(env_.queue);
+  const std::size_t cores = env_.scenario.cores.count;
+  if (cores == 0) return;
   const Schedule& first = stages_.plans().front();
-  std::map<Address, Instances> by_lane;
-  for (const NodeId node : all_nodes(first)) {
-    if (node.is_replica()) by_lane[first.address_of(node)].push_back(first.planned(node));
-  }
-  for (const auto& [address, instances] : by_lane) {
-    const auto core = static_cast<os::Core>(lanes_.size() * count / by_lane.size());
-    const SimulatedLane::Place place{cores_[core], core, waiting_lanes_[instances.front().host],
-                                     address.port};
-    SimulatedLane& lane = lanes_.emplace_back(env_.queue, first.config.timing, place);
-    for (const Instance instance : instances) controller(instance).join(lane);
+  const std::vector<HostId> hosts = first.config.hosts_that_are(HostRole::active);
+  const std::size_t pools = std::gcd(cores, hosts.size());
+  while (pools_.size() < pools) pools_.emplace_back(env_.queue, cores / pools);
+  for (std::size_t nth = 0; nth < hosts.size(); ++nth) {
+    for (const NodeId node : first.controllers_on(hosts[nth])) {
+      controller({node, hosts[nth]}).share(pools_[nth * pools / hosts.size()]);
+    }
   }
 }
 
 Duration SimulatedArray::core_time() const {
   Duration total{};
-  for (const SharedCore& core : cores_) total += core.busy();
+  for (const CorePool& pool : pools_) total += pool.busy();
   return total;
 }
 

@@ -91,9 +91,7 @@ class SimulatedArray final : public Executor {
   void every(Duration period, void (SimulatedProcess::*action)());
 
   Environment& env_;
-  std::deque<SharedCore> cores_;
-  std::map<HostId, os::WaitingLanes> waiting_lanes_;
-  std::deque<SimulatedLane> lanes_;
+  std::deque<CorePool> pools_;
   std::map<Instance, SimulatedProcess*> processes_;
   std::map<Instance, ControllerProcess> controllers_;
   std::deque<MonitorProcess> monitors_;

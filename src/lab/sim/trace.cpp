@@ -71,9 +71,9 @@ std::string text(const T& value) {
   }
 }
 
-std::string fate_of(const Header& header, const Envelope& envelope, const CopyDelays& arrivals) {
+std::string fate_of(const Header& header, NetworkIndex network, const CopyDelays& arrivals) {
   std::string line = fmt::format("[{} {}]", text(header.stamp.time), text(header.stamp.state));
-  if (envelope.destination.network == 1) line += " on network 1";
+  if (network == 1) line += " on network 1";
   if (arrivals.empty()) line += " LOST";
   for (const Duration delay : arrivals) {
     if (delay > 0ns) line += fmt::format(" +{:.0f}us", in_us(delay));
@@ -84,13 +84,11 @@ std::string fate_of(const Header& header, const Envelope& envelope, const CopyDe
 }  // namespace
 
 // A frame without a row of the traced unit still carries its node's time.
-void Tracer::envelope(TrueTime sent, const Envelope& envelope, const CopyDelays& arrivals) {
-  EnvelopeReader reader{envelope.bytes};
-  while (const std::optional<PackedFrame> packed = reader.next()) {
-    const std::optional<PlainFrame> frame = eavesdropper_.read(packed->bytes);
-    if (!frame || sent < trace_.from || sent > trace_.until) continue;
+void Tracer::datagram(TrueTime sent, const Datagram& datagram, NetworkIndex network, const CopyDelays& arrivals) {
+  const std::optional<PlainFrame> frame = eavesdropper_.read(datagram.bytes);
+  if (!frame || sent < trace_.from || sent > trace_.until) return;
     const Header& header = frame->header;
-    if (!is_own(header.from) && !is_own(header.to)) continue;
+    if (!is_own(header.from) && !is_own(header.to)) return;
     std::vector<std::string> rows;
     for (const PlainRow& row : frame->rows) {
       if (row.unit == trace_.unit) rows.push_back(text(row.message));
@@ -98,9 +96,8 @@ void Tracer::envelope(TrueTime sent, const Envelope& envelope, const CopyDelays&
     if (rows.empty()) rows.emplace_back(header.is_challenge ? "challenge" : "time");
     for (const std::string& row : rows) {
       print(sent, part_of({header.from, header.host}),
-            fmt::format("> {:<4} {}  {}", describe(part_of({header.to, envelope.to.host})), row,
-                        fate_of(header, envelope, arrivals)));
-    }
+            fmt::format("> {:<4} {}  {}", describe(part_of({header.to, datagram.host})), row,
+                        fate_of(header, network, arrivals)));
   }
 }
 

@@ -6,7 +6,6 @@
 #include <string>
 #include <string_view>
 
-#include "core/link/packer.hpp"
 #include "core/link/plain_frame.hpp"
 #include "lab/scenario/network_faults.hpp"
 #include "record/records.hpp"
@@ -21,13 +20,13 @@ struct Trace {
   TrueTime until = TrueTime::max();
 };
 
-// Prints one run's trace. It must be shown every envelope, since a row may refer to earlier ones.
+// Prints one run's trace. It must be shown every datagram, since a row may refer to earlier ones.
 class Tracer {
  public:
   // `group` is that of the traced unit.
   Tracer(const Trace& trace, const Group& group) : trace_(trace), group_(group) {}
 
-  void envelope(TrueTime sent, const Envelope& envelope, const CopyDelays& arrivals);
+  void datagram(TrueTime sent, const Datagram& datagram, NetworkIndex network, const CopyDelays& arrivals);
   void record(TrueTime now, const Entry& entry) const;
   void fault(TrueTime now, Instance node, std::string_view what) const;
 
