@@ -15,6 +15,8 @@
 #include "law/host/layout.hpp"
 #include "law/mailbox.hpp"
 
+#include "os/cycle_thread.hpp"
+
 namespace tidal::law {
 namespace {
 
@@ -241,7 +243,7 @@ void HostedLibrary::follow_caller() {
   }
   mailbox_->pause_period_us = core_ ? static_cast<std::uint32_t>(options_.head_start / 1us) : 0;
   if (!core_) return;
-  const os::Core here = sched_getcpu();
+  const os::Core here = os::hold_core();
   if (std::exchange(*core_, here) != here && !has_ended()) os::pin_to(here, process_.id);
 }
 

@@ -10,9 +10,6 @@
 namespace tidal::os {
 namespace {
 
-// No frame begins with these bytes, and random garbage practically never does.
-constexpr std::array<char, 8> delay_marker{'d', 'e', 'l', 'a', 'y', 'e', 'd', ':'};
-
 struct DelayPrefix {
   std::array<char, 8> marker{};
   Duration delay{};
@@ -125,12 +122,13 @@ struct alignas(FaultControls) LabMemory::LabHeader {
   std::atomic<std::size_t> rated_machines;  // how many of the following, which are sorted
   std::array<MachineQueues, most_networks*(limits::hosts + limits::turbines + limits::gateways)>
       links;
+  std::atomic<std::size_t> late_visits;  // including those that found no room
 };
 
 LabMemory::LabMemory(std::vector<Instance> nodes)
     : memory_(sizeof(LabHeader) +
               nodes.size() * (sizeof(FaultControls) + nodes.size() * sizeof(RouteNumbers) +
-                              sizeof(Instance))) {
+                              sizeof(Instance)) + most_late_visits * sizeof(LateVisit)) {
   header().nodes = nodes.size();
   find_parts();
   std::ranges::sort(nodes);
@@ -193,10 +191,20 @@ void LabMemory::send(const UdpSocket& socket, Instance from, LinkRoute route, Ad
   if (route.copy_to_forger && !copies.empty()) socket.send(controls(from).forger, datagram);
 }
 
+void LabMemory::note(const LateVisit& visit) const {
+  const std::size_t place = header().late_visits++;
+  if (place < late_visits_.size()) late_visits_[place] = visit;
+}
+
+std::span<const LateVisit> LabMemory::late_visits() const {
+  return late_visits_.first(std::min<std::size_t>(header().late_visits, late_visits_.size()));
+}
+
 void LabMemory::find_parts() {
   std::span<std::byte> rest = memory_.bytes().subspan(sizeof(LabHeader));
   const std::size_t count = header().nodes;
   controls_ = take<FaultControls>(rest, count);
+  late_visits_ = take<LateVisit>(rest, most_late_visits);
   routes_ = take<RouteNumbers>(rest, count * count);
   nodes_ = take<Instance>(rest, count);
 }

@@ -46,6 +46,9 @@ inline constexpr Duration reorder_hold = 12ms;
 using CopyDelays = Bounded<Duration, 2>;
 CopyDelays draw_delays(const Impairment& impairment, Random& random);
 
+// A delayed datagram begins with these bytes. No frame does, and random garbage practically never.
+inline constexpr std::array<char, 8> delay_marker{'d', 'e', 'l', 'a', 'y', 'e', 'd', ':'};
+
 // The receiver must read its socket through a DelayQueue.
 void send_delayed(const UdpSocket& socket, Address to, Bytes frame, Duration delay);
 
@@ -100,7 +103,7 @@ struct LinkRoute {
 
 enum class DiskFault : std::uint8_t { none, full, failing };
 
-// How a replica abuses its lane.
+// How a controller abuses its host.
 enum class Babbling : std::uint8_t { none, floods, spins, scribbles };
 
 // What a controller does whenever it uses one of its replicas.
@@ -149,9 +152,18 @@ struct alignas(64) FaultControls {  // NOLINT(clang-analyzer-optin.performance.P
   std::atomic<std::size_t> slot_bytes;
 };
 
+// A controller slept or ran on this core, in a wake that ended over a slot late.
+struct LateVisit {
+  Instance controller;
+  int core = 0;
+  TrueTime due;
+  TrueTime done;
+};
+
 class LabMemory {
  public:
   static constexpr std::size_t most_impairments = 1U << 15U;
+  static constexpr std::size_t most_late_visits = 1U << 22U;  // unused pages cost nothing
 
   // `nodes` are all the instances that may ever run in the drill.
   explicit LabMemory(std::vector<Instance> nodes);
@@ -171,6 +183,11 @@ class LabMemory {
   void send(const UdpSocket& socket, Instance from, LinkRoute route, Address to,
             Bytes datagram) const;
 
+  // By these a drill finds out whom a core's stall has hit. Read them once all controllers have
+  // ended.
+  void note(const LateVisit& visit) const;
+  [[nodiscard]] std::span<const LateVisit> late_visits() const;
+
   [[nodiscard]] int descriptor() const { return memory_.descriptor(); }
 
  private:
@@ -183,8 +200,9 @@ class LabMemory {
   [[nodiscard]] LabHeader& header() const;
   [[nodiscard]] std::size_t index_of(Instance node) const;
 
-  SharedMemory memory_;  // the header, and then these three arrays
+  SharedMemory memory_;  // the header, and then these four arrays
   std::span<FaultControls> controls_;
+  std::span<LateVisit> late_visits_;
   std::span<RouteNumbers> routes_;  // for each pair
   std::span<Instance> nodes_;       // sorted
 };

@@ -115,13 +115,13 @@ ChildContext::ChildContext() {
 }
 
 RecordRing ChildContext::ring(MemoryWindow records) const {
-  const Mapping& mapping = rings_.emplace_back(inherited::records, records);
+  const Mapping& mapping = mappings_.emplace_back(inherited::records, records);
   mapping.populate();
   return RecordRing{mapping.bytes()};
 }
 
-std::span<std::byte> ChildContext::lane_memory(MemoryWindow window) const {
-  return lane_memory_.try_emplace(window.offset, inherited::lanes, window).first->second.bytes();
+ControllerStatus& ChildContext::status(MemoryWindow window) const {
+  return ControllerStatus::in(mappings_.emplace_back(inherited::statuses, window).bytes());
 }
 
 RetainedMemory ChildContext::retained_memory() {
@@ -156,7 +156,7 @@ std::optional<pid_t> spawn(const SpawnOptions& options) {
                                options.lab.value_or(-1),
                                options.demo.value_or(-1),
                                options.retained.value_or(-1),
-                               options.lanes.value_or(-1),
+                               options.statuses.value_or(-1),
                                options.libraries.value_or(-1),
                                options.executable};
   const pid_t parent = ::getpid();

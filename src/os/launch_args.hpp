@@ -24,6 +24,7 @@
 
 #include "config/site_names.hpp"
 #include "core/wire/keys.hpp"
+#include "os/controller_status.hpp"
 #include "os/demo_mailbox.hpp"
 #include "os/fault_injection.hpp"
 #include "os/pack.hpp"
@@ -115,7 +116,7 @@ inline constexpr int records = 4;
 inline constexpr int lab = 5;        // only in a drill
 inline constexpr int demo = 6;       // only for the gateways of `tidal up`
 inline constexpr int retained = 7;   // only for a plant
-inline constexpr int lanes = 8;      // for replicas and their communication controller
+inline constexpr int statuses = 8;   // only for controllers
 inline constexpr int libraries = 9;  // for replicas: the socket of their host's LibraryServer
 }  // namespace inherited
 
@@ -138,7 +139,7 @@ class ChildContext {
   ChildContext();
 
   // The current version. Only one thread may call this, `has_new_args`, `ring` and
-  // `lane_memory`.
+  // `status`.
   template <typename Args>
   [[nodiscard]] Args args() const {
     const SharedArgs::VersionedArgs copy = shared_args_->read();
@@ -155,8 +156,8 @@ class ChildContext {
   // Maps a node's record ring, for as long as the process lives.
   [[nodiscard]] RecordRing ring(MemoryWindow records) const;
 
-  // Likewise for a mailbox, or the status of a lane.
-  [[nodiscard]] std::span<std::byte> lane_memory(MemoryWindow window) const;
+  // Likewise for a controller's status.
+  [[nodiscard]] ControllerStatus& status(MemoryWindow window) const;
 
   [[nodiscard]] const SharedArgs& shared_args() const { return *shared_args_; }
 
@@ -174,8 +175,7 @@ class ChildContext {
 
   std::optional<SharedArgs> shared_args_;
   mutable SharedArgs::Version version_read_ = 0;
-  mutable std::deque<Mapping> rings_;
-  mutable std::map<std::size_t, Mapping> lane_memory_;  // by offset
+  mutable std::deque<Mapping> mappings_;
   std::unique_ptr<LabMemory> lab_;
   std::unique_ptr<DemoMailbox> demo_;
 };
@@ -193,7 +193,7 @@ struct SpawnOptions {
   std::optional<int> lab;
   std::optional<int> demo;
   std::optional<int> retained;
-  std::optional<int> lanes;
+  std::optional<int> statuses;
   std::optional<int> libraries;
 };
 

@@ -1,6 +1,9 @@
 #include "os/port.hpp"
 
+#include <poll.h>
+
 #include "core/schedule/array_config.hpp"
+#include "core/wire/header.hpp"
 
 namespace tidal::os {
 namespace {
@@ -39,8 +42,7 @@ Port::Port(const PortAddress& address, std::size_t most_nodes, const LabMemory* 
            std::size_t most_delayed)
     : host_(address.host),
       wake_share_(wake_share_of(most_nodes)),
-      lab_(lab),
-      links_(most_nodes, address.second_ip != 0 ? 2 : 1) {
+      lab_(lab) {
   const auto listen_on = [&](Address each) {
     networks_.push_back(
         {UdpSocket{each, address.second_ip != 0 ? IfMissing::await : IfMissing::refuse},
@@ -52,31 +54,39 @@ Port::Port(const PortAddress& address, std::size_t most_nodes, const LabMemory* 
   if (std::ranges::none_of(networks_, is_bound)) require_free(address);
 }
 
-void Port::put(NodeId from, const Datagram& datagram, TrueTime sealed) {
-  if (!links_.has_room()) flush();
-  LinkLayer::ImpairmentNumbers routes{};
-  const Instance to{datagram.to, datagram.host};
-  if (lab_ != nullptr && links_.link_between(from, to) != nullptr) {
-    for (NetworkIndex network = 0; network < static_cast<NetworkIndex>(networks_.size());
-         ++network) {
-      routes.at(network) = lab_->route({from, host_}, to, network).number();
-    }
+void Port::filter_junk() const {
+  for (const NetworkSocket& network : networks_) {
+    network.socket.accept_only(header_and_tag_bytes, frame_mark,
+                               lab_ != nullptr ? delay_marker.front() : frame_mark);
   }
-  links_.put(from, datagram, clock_.read(sealed), routes);
 }
 
-void Port::flush() {
-  while (const auto envelope = links_.next_envelope(clock_.read(true_now()))) {
-    const Destination& to = envelope->destination;
-    const UdpSocket& socket = networks_[to.network].socket;
-    if (to.impairment == 0) {
-      socket.send(to.address, envelope->bytes);
+std::size_t Port::send(NodeId from, const Datagram& datagram) const {
+  const Instance sender{from, host_};
+  std::size_t bytes = 0;
+  for (const auto [address, network] : datagram.routes()) {
+    if (network >= networks_.size()) continue;
+    const UdpSocket& socket = networks_[network].socket;
+    const LinkRoute route =
+        lab_ != nullptr ? lab_->route(sender, {datagram.to, datagram.host}, network) : LinkRoute{};
+    if (route == LinkRoute{}) {
+      socket.send(address, datagram.bytes);
     } else {
-      lab_->send(socket, {envelope->from, host_}, LinkRoute::numbered(to.impairment), to.address,
-                 envelope->bytes);
+      lab_->send(socket, sender, route, address, datagram.bytes);
     }
-    links_.limit_envelopes(socket.unfragmented_bytes());
+    bytes += datagram.bytes.size();
   }
+  return bytes;
+}
+
+void Port::await(TrueTime deadline) const {
+  Bounded<pollfd, most_networks> sockets;
+  for (const NetworkSocket& network : networks_) {
+    sockets.push_back({.fd = network.socket.descriptor(), .events = POLLIN});
+    if (network.delayed) deadline = std::min(deadline, network.delayed->next_due());
+  }
+  const timespec timeout = to_timespec(std::max(deadline - true_now(), 0ns));
+  ::ppoll(&sockets[0], sockets.size(), &timeout, nullptr);
 }
 
 std::optional<TrueTime> Port::unread_since() const {

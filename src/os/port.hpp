@@ -1,6 +1,5 @@
-// The sockets of one address, one on each network, under a LinkLayer. Every frame of every node
-// passes through a Port, which lets a drill cut or degrade any link. Only one thread may use it at
-// a time.
+// The sockets of one address, one on each network. Every frame of every node passes through a Port,
+// which lets a drill cut or degrade any link. Only one thread may use it at a time.
 #pragma once
 
 #include <sched.h>
@@ -8,9 +7,9 @@
 #include <memory>
 #include <utility>
 
-#include "core/link/link_layer.hpp"
+#include "core/wire/datagram.hpp"
+#include "os/clocks.hpp"
 #include "os/fault_injection.hpp"
-#include "os/hardware_clock.hpp"
 #include "os/sockets.hpp"
 
 namespace tidal::os {
@@ -33,6 +32,13 @@ void require_free(const PortAddress& address);
 
 using Inboxes = std::array<Inbox, most_networks>;
 
+// Hands a node a datagram, and returns whether that was the first copy of an authentic frame.
+bool deliver(auto& node, Bytes datagram, LocalTime arrived, NetworkIndex network) {
+  const std::uint64_t before = node.traffic().delivered;
+  node.receive(datagram, arrived, network);
+  return node.traffic().delivered != before;
+}
+
 class Port {
  public:
   // How many datagrams a drill can delay at once: ten seconds' worth or more, in an array of 400.
@@ -44,19 +50,22 @@ class Port {
        std::size_t most_delayed = delayed_for_a_machine);
 
   [[nodiscard]] Address address() const { return networks_.front().socket.address(); }
-  [[nodiscard]] LinkLayer& links() { return links_; }
-  [[nodiscard]] const LinkLayer& links() const { return links_; }
 
-  // The frame leaves at the first `flush` after it has waited as long as it may, or sooner.
-  void put(NodeId from, const Datagram& datagram, TrueTime sealed);
-  void flush();
-  [[nodiscard]] std::optional<Duration> next_flush_in() {
-    return links_.next_envelope_in(clock_.read(true_now()));
-  }
+  // Has the kernel drop what is plainly no frame, so that it costs the reader nothing. No node then
+  // counts such junk.
+  void filter_junk() const;
 
-  // Calls `take` with each UnpackedFrame and its time of arrival, oldest first. It reads a limited
-  // number of datagrams, so that a flood cannot keep the caller from its schedule. Each network has
-  // that limit to itself, so a flood on one delays nothing on the other.
+  // Sends the frame at once on each of its routes, since its time stamp is that of this moment.
+  // Returns how many bytes that took.
+  std::size_t send(NodeId from, const Datagram& datagram) const;
+
+  // Sleeps until a datagram can be read, `deadline` comes, or a signal is handled.
+  void await(TrueTime deadline) const;
+
+  // Calls `take` with each ReceivedDatagram and its network, oldest first. That returns whether the
+  // datagram was of use, as `deliver` does. This reads a limited number of datagrams, so that a
+  // flood cannot keep the caller from its schedule. Each network has that limit to itself, so a
+  // flood on one delays nothing on the other.
   void read(Inboxes& inboxes, std::size_t most_datagrams, const auto& take) {
     read_since(TrueTime::min(), inboxes, most_datagrams, take);
   }
@@ -76,6 +85,8 @@ class Port {
   // Whether the last read found so much junk, or left so much unread, that the next should not wait
   // for a whole cycle.
   [[nodiscard]] bool is_flooded() const { return is_flooded_; }
+  // Whether what it left unread is likely to be of use.
+  [[nodiscard]] bool has_backlog() const { return !was_mostly_junk_ && unread_since(); }
 
  private:
   static constexpr Duration long_sleep = 500ms;
@@ -106,12 +117,9 @@ class Port {
       ++datagrams;
       const TrueTime arrived = next->second.at;
       if (arrived < oldest) continue;
-      links_.unpack(next->second.bytes, next->first, clock_.read(arrived),
-                    [&](const UnpackedFrame& frame) {
-                      ++frames;
-                      networks_[next->first].served_at = arrived;
-                      take(frame, arrived);
-                    });
+      if (!take(next->second, next->first)) continue;
+      ++frames;
+      networks_[next->first].served_at = arrived;
     }
     const std::optional<TrueTime> since = unread_since();
     was_mostly_junk_ = datagrams > 2 * frames + Inbox::capacity / 2;
@@ -129,8 +137,6 @@ class Port {
   std::size_t wake_share_;
   const LabMemory* lab_;
   std::vector<NetworkSocket> networks_;
-  LinkLayer links_;
-  HardwareOscillator clock_{{}, {}};  // so that no time daemon stretches a stated wait
   TrueTime last_read_;                // when it began, since a pause may fall anywhere in a wake
   bool is_flooded_ = false;
   bool was_mostly_junk_ = false;  // the last read

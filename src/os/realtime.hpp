@@ -20,13 +20,14 @@ namespace tidal::os {
 using Core = int;
 
 // SCHED_FIFO priorities. A drill's own threads run above all of these.
-inline constexpr int overrunning_priority = 46;
-inline constexpr int late_law_priority = 47;
-inline constexpr int joiner_priority = 48;
-inline constexpr int joiner_library_priority = 49;
-inline constexpr int controller_priority = 50;
+inline constexpr int overrunning_priority = 15;
+inline constexpr int late_law_priority = 16;
+inline constexpr int joiner_priority = 17;
+inline constexpr int joiner_library_priority = 18;
+inline constexpr int lowest_controller_priority = 19;  // see core/schedule/precedence.hpp
+inline constexpr int controller_priority = 50;         // that of the first group
 inline constexpr int library_priority = 51;
-inline constexpr int guardian_priority = 55;
+inline constexpr int watch_priority = 55;
 inline constexpr int plant_priority = 60;
 
 // The cores that this process may run on.
@@ -63,23 +64,7 @@ void load_in_huge_pages(const std::filesystem::path& program);
 // process frees its memory at the priority that it dies with, which would hold up its core.
 void leave_real_time(pid_t thread = 0);
 
-// When a lane is next due to act, in shared memory where its supervisor's LaneGuardian can see that
-// it is late. All zeros until the lane first sleeps.
-struct WakeDeadline {
-  std::atomic<pid_t> thread = 0;
-  std::atomic<TrueTime> due;
-  std::atomic<TrueTime> arrived;  // when the lane first finished a turn on its current core
-
-  // The earliest time by which a migration, requested between `before` and `after`, had certainly
-  // taken effect. A long interval may mean that the guardian stalled after the move, or that it
-  // waited for a thread stuck on the old core. Only the lane's `arrived` tells these apart.
-  [[nodiscard]] TrueTime moved_by(TrueTime before, TrueTime after) const {
-    const TrueTime seen = arrived;
-    return before < seen && seen < after ? seen : after;
-  }
-};
-
-// Interrupts a lane's sleep, or makes a replica's LawGuard check a law that is running.
+// Makes a controller's LawGuard check a law that is running.
 inline constexpr int wake_signal = SIGURG;
 
 // Lets a real-time thread wake a slower one, without taking a lock. This is not

@@ -1,5 +1,6 @@
 #include "os/sockets.hpp"
 
+#include <linux/filter.h>
 #include <netinet/in.h>
 #include <netinet/ip.h>
 #include <poll.h>
@@ -61,17 +62,19 @@ Descriptor open_udp() {
   return socket;
 }
 
-std::size_t unfragmented_bytes_between(std::uint32_t own_ip, Address to) {
-  constexpr int header_bytes = 28;
-  const Descriptor probe = open_udp();
+// False only if the socket's send buffer is full. Any other failure counts as a lost datagram.
+bool hand_over(const Descriptor& socket, Address to, Bytes bytes) {
   const sockaddr_in remote = to_socket_address(to);
-  int mtu = 0;
-  socklen_t size = sizeof mtu;
-  const bool is_known =
-      try_to_bind(probe, {own_ip, 0}) &&
-      ::connect(probe.number(), reinterpret_cast<const sockaddr*>(&remote), sizeof remote) == 0 &&
-      ::getsockopt(probe.number(), IPPROTO_IP, IP_MTU, &mtu, &size) == 0;
-  return is_known ? mtu - header_bytes : limits::datagram_bytes;
+  const auto attempt = [&] {
+    return ::sendto(socket.number(), bytes.data(), bytes.size(), 0,
+                    reinterpret_cast<const sockaddr*>(&remote), sizeof remote) >= 0;
+  };
+  if (attempt()) return true;
+  if (errno != EMSGSIZE) return errno != EAGAIN;
+  change_fragmenting(socket.number(), never_fragment, fragment_if_need_be);
+  const bool had_room = attempt() || errno != EAGAIN;
+  change_fragmenting(socket.number(), fragment_if_need_be, never_fragment);
+  return had_room;
 }
 
 }  // namespace
@@ -140,23 +143,22 @@ UdpSocket::UdpSocket(Address address, IfMissing if_missing)
   if (!taken_) bind_to(socket_, address);
 }
 
-// False only if the socket's send buffer is full. Any other failure counts as a lost datagram.
-bool UdpSocket::hand_over(const Descriptor& socket, Address to, Bytes bytes) const {
-  const sockaddr_in remote = to_socket_address(to);
-  const auto attempt = [&] {
-    return ::sendto(socket.number(), bytes.data(), bytes.size(), 0,
-                    reinterpret_cast<const sockaddr*>(&remote), sizeof remote) >= 0;
-  };
-  if (attempt()) return true;
-  if (errno != EMSGSIZE) return errno != EAGAIN;
-  if (bytes.size() <= unfragmented_bytes_) {
-    unfragmented_bytes_ =
-        std::min(unfragmented_bytes_, unfragmented_bytes_between(address().ip, to));
-  }
-  change_fragmenting(socket.number(), never_fragment, fragment_if_need_be);
-  const bool had_room = attempt() || errno != EAGAIN;
-  change_fragmenting(socket.number(), fragment_if_need_be, never_fragment);
-  return had_room;
+// The filter sees the UDP header too.
+void UdpSocket::accept_only(std::size_t fewest_bytes, std::uint8_t mark,
+                            std::uint8_t other_mark) const {
+  constexpr std::uint32_t udp_header_bytes = 8;
+  auto steps = std::to_array<sock_filter>({
+      {BPF_LD | BPF_W | BPF_LEN, 0, 0, 0},
+      {BPF_JMP | BPF_JGE | BPF_K, 0, 5, static_cast<std::uint32_t>(udp_header_bytes + fewest_bytes)},
+      {BPF_JMP | BPF_JGE | BPF_K, 4, 0, udp_header_bytes + Inbox::datagram_room},
+      {BPF_LD | BPF_B | BPF_ABS, 0, 0, udp_header_bytes},
+      {BPF_JMP | BPF_JEQ | BPF_K, 1, 0, mark},
+      {BPF_JMP | BPF_JEQ | BPF_K, 0, 1, other_mark},
+      {BPF_RET | BPF_K, 0, 0, UINT32_MAX},
+      {BPF_RET | BPF_K, 0, 0, 0},
+  });
+  const sock_fprog program{steps.size(), steps.data()};
+  ::setsockopt(descriptor(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program);
 }
 
 // The kernel keeps what is sent to a machine that answers no ARP, for seconds, and charges it to

@@ -93,19 +93,17 @@ class UdpSocket {
   // Sleeps until a datagram is waiting, `deadline` comes, or a signal is handled.
   void await(TrueTime deadline) const;
 
-  // The most that every path has carried in one packet, as far as the kernel knows.
-  [[nodiscard]] std::size_t unfragmented_bytes() const { return unfragmented_bytes_; }
+  // From now on the kernel drops every datagram that is shorter than this, is longer than an inbox
+  // takes, or begins with neither of these bytes.
+  void accept_only(std::size_t fewest_bytes, std::uint8_t mark, std::uint8_t other_mark) const;
 
   [[nodiscard]] bool is_bound() const { return !taken_; }
   [[nodiscard]] Address address() const;
   [[nodiscard]] int descriptor() const { return socket_.number(); }
 
  private:
-  bool hand_over(const Descriptor& socket, Address to, Bytes bytes) const;
-
   std::optional<Address> taken_;  // by another program
   TrueTime next_bind_;
-  mutable std::size_t unfragmented_bytes_ = limits::datagram_bytes;
   Descriptor socket_;
   mutable Descriptor overflow_;  // sends while the buffer of `socket_` is full
   WallLead wall_lead_;           // when the socket was last empty

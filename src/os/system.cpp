@@ -73,15 +73,6 @@ void catch_termination() {
   (void)std::signal(SIGPIPE, SIG_IGN);  // a log whose reader has gone must end no service
 }
 
-void let_termination_interrupt() {
-  for (const int number : {SIGINT, SIGTERM, SIGPWR}) {
-    struct sigaction action {};
-    ::sigaction(number, nullptr, &action);
-    action.sa_flags = 0;
-    ::sigaction(number, &action, nullptr);
-  }
-}
-
 bool termination_requested() { return termination_flag; }
 
 void stop_catching_termination() {

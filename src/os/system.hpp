@@ -54,8 +54,6 @@ inline Incarnation random_incarnation() { return Incarnation{random_bits()}; }
 // Turns SIGINT and SIGTERM into a flag, so that a program can end at a safe point.
 
 void catch_termination();
-// From now on those signals end a system call that is waiting, which is otherwise restarted.
-void let_termination_interrupt();
 bool termination_requested();
 void stop_catching_termination();
 

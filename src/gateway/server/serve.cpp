@@ -8,7 +8,6 @@
 #include <fstream>
 
 #include "core/base/hash.hpp"
-#include "core/link/delivery.hpp"
 #include "gateway/http/server.hpp"
 #include "gateway/modbus/server.hpp"
 #include "gateway/orders/known_laws.hpp"
@@ -88,10 +87,6 @@ class GatewayServer : public EventLoop {
               if (request.method != "GET") advance_soon();
             },
             {}, args.certificate) {
-    port_.links().relink(self_, args.peers);
-    // Only a burst of orders fills an envelope, so a path that drops long ones would not show until
-    // then. Every IPv4 host takes a packet of 576 bytes.
-    port_.links().limit_envelopes(576 - 28);
     server_.tell_of_too_large(
         [this](const HttpRequest& request) { api_.handle(request, [](const HttpResponse&) {}); });
     server_.tell_of_connections(std::bind_front(&Api::open_connection, &api_));
@@ -153,12 +148,10 @@ class GatewayServer : public EventLoop {
   }
 
   void read_port() {
-    std::pair<TrueTime, LocalTime> last;  // a datagram's frames all have one time
-    port_.read(inboxes_, datagrams_per_poll, [&](const UnpackedFrame& frame, TrueTime at) {
-      if (at != last.first) last = {at, local(at)};
-      deliver(gateway_, frame, last.second);
-    });
-    gateway_.add(port_.links().take_counts(self_));
+    port_.read(inboxes_, datagrams_per_poll,
+               [this](const os::ReceivedDatagram& datagram, NetworkIndex network) {
+                 return os::deliver(gateway_, datagram.bytes, local(datagram.at), network);
+               });
   }
 
   // A drill's hosts answer no probes.
@@ -168,7 +161,6 @@ class GatewayServer : public EventLoop {
 
   void follow(os::GatewayArgs args) {
     probe_idle_hosts(args);
-    port_.links().relink(self_, args.peers);
     gateway_.relink(gateway_node_config_of(args.index, args.schedule, std::move(args.peers),
                                            os::installed_laws()));
     api_.follow(std::move(args.schedule), std::move(args.names));
@@ -231,10 +223,7 @@ class GatewayServer : public EventLoop {
     if (device_) device_->advance(now());
     api_.advance();
     const LocalTime wake = gateway_.advance(now());
-    while (const auto datagram = gateway_.transmit(now())) {
-      port_.put(self_, *datagram, os::true_now());
-    }
-    port_.flush();
+    while (const auto datagram = gateway_.transmit(now())) bytes_sent_ += port_.send(self_, *datagram);
     api_.advance();
     return wake;
   }
@@ -244,7 +233,7 @@ class GatewayServer : public EventLoop {
     const Entry entry{
         totals_recorded_, self_,
         TrafficTotals{
-            incarnation_, gateway_.traffic(), {.bytes_sent = gateway_.link_counts().bytes_sent}}};
+            incarnation_, gateway_.traffic(), {.bytes_sent = bytes_sent_}}};
     records_.push(Encoded<Entry>{entry}.bytes());
   }
 
@@ -254,6 +243,7 @@ class GatewayServer : public EventLoop {
   Incarnation incarnation_ = os::random_incarnation();
   os::RecordRing records_;
   TrueTime totals_recorded_;
+  std::uint64_t bytes_sent_ = 0;
   std::optional<LocalTime> closed_at_;
   bool is_advance_posted_ = false;
   boost::asio::io_context io_{1};

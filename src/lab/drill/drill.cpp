@@ -36,36 +36,21 @@ RunInfo claim_folder(const Scenario& scenario, std::span<const Schedule> plans,
   return info;
 }
 
-// The replicas and turbines that start on each core. Fallback cores are included even if they are
-// empty.
+// The nodes whose home is each core. Those to which controllers may roam are included even if they
+// are empty.
 std::map<os::Core, Instances> nodes_by_core(const Schedule& schedule,
                                             const Supervisor& supervisor) {
   const std::vector<os::Core> anywhere = os::allowed_cores();
-  const GroupTable groups{schedule};
   std::map<os::Core, Instances> present;
   for (const Instance each : all_instances(schedule)) {
-    const NodeId node = each.node;
-    if (node.is_gateway() || node.is_monitor()) continue;
+    if (each.node.is_gateway() || each.node.is_monitor()) continue;
     const auto pinned = supervisor.core_of(each);
     for (const os::Core core : pinned ? std::vector{*pinned} : anywhere) {
-      std::ranges::copy(groups.parts_of({each}), std::back_inserter(present[core]));
+      present[core].push_back(each);
     }
-    if (const auto fallback = supervisor.fallback_of(each)) present.try_emplace(*fallback);
   }
-  for (const os::Core core : supervisor.relief_cores()) present.try_emplace(core);
+  for (const os::Core core : supervisor.roaming_cores()) present.try_emplace(core);
   return present;
-}
-
-// The checker judges each unit, so a controller's move is recorded for each of its replicas.
-std::deque<CoreMove> moves_of_replicas(const Schedule& last, const Supervisor& supervisor) {
-  const GroupTable groups{last};
-  std::deque<CoreMove> moves;
-  for (const CoreMove& move : supervisor.moves()) {
-    for (const Instance replica : groups.parts_of({move.node})) {
-      moves.emplace_back(move).node = replica;
-    }
-  }
-  return moves;
 }
 
 // Starts the thread that runs the scenario's events on time, and keeps the runner's schedule
@@ -105,12 +90,13 @@ class Drill {
     }
     const bool played_out = play(await_first_commands());
     supervisor_.stop();
+    const bool is_pinned = !supervisor_.housekeeping_cores().empty();
     const StallSummary stalls =
-        stall_detector_.finish(records_, info_, moves_of_replicas(plans_.back(), supervisor_));
+        stall_detector_.finish(records_, info_, GroupTable{plans_.back()},
+                               is_pinned ? std::optional{lab_.late_visits()} : std::nullopt);
     options_.log(
-        fmt::format("Meanwhile cores stalled for {} slots or more {} times, for at most {:.1f} ms. "
-                    "Controllers changed cores {} times.",
-                    stall_slots, stalls.count, in_ms(stalls.longest), supervisor_.moves().size()));
+        fmt::format("Meanwhile cores stalled for {} slots or more {} times, for at most {:.1f} ms.",
+                    stall_slots, stalls.count, in_ms(stalls.longest)));
     info_.steal_percent = stalls.steal_percent;
     info_.records_dropped = supervisor_.records_dropped();
     write_run_info(options_.out, info_);

@@ -2,7 +2,6 @@
 
 #include <netinet/in.h>
 
-#include "core/link/envelope.hpp"
 #include "core/wire/header.hpp"
 #include "lab/drill/threads.hpp"
 #include "os/clocks.hpp"
@@ -55,12 +54,11 @@ void GarbageSender::capture_frames() {
   for (int batch = 0; batch < batches_per_burst; ++batch) {
     const auto arrivals = socket_.receive(inbox_);
     for (const os::ReceivedDatagram& arrival : arrivals) {
-      Header header;
-      const std::optional<PackedFrame> first = EnvelopeReader{arrival.bytes}.next();
-      if (!first || !Decoder{first->bytes}.get(header)) continue;
+      const std::optional<NodeId> to = addressee_of(arrival.bytes);
+      if (!to) continue;
       // A frame does not name the host that it is for.
-      auto victim = victims_.lower_bound({header.to, 0});
-      for (; victim != victims_.end() && victim->first.node == header.to; ++victim) {
+      auto victim = victims_.lower_bound({*to, 0});
+      for (; victim != victims_.end() && victim->first.node == *to; ++victim) {
         victim->second.generator.capture(arrival.bytes);
       }
     }

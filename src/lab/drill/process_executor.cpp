@@ -20,14 +20,6 @@ void await_stop(pid_t process) {
   }
 }
 
-Instances lanes_of(const Instances& instances) {
-  Instances lanes;
-  for (const Instance each : instances) {
-    if (each.node.is_replica()) lanes.push_back(lanes_of_host(each.host));
-  }
-  return as_set(lanes);
-}
-
 }  // namespace
 
 std::optional<ReplicaIndex> ProcessExecutor::leader_of(TurbineId turbine) {
@@ -64,22 +56,6 @@ void ProcessExecutor::signal(const Instances& instances, int number) {
     parts_.lab.controls(each).held_by = number == SIGCONT ? 0 : number;
     parts_.supervisor.signal(each, number);
   });
-  pool_.for_each(number == SIGCONT ? lanes_of(instances) : lanes_of_failed_hosts(instances, number),
-                 [&](Instance lanes) { parts_.supervisor.signal(lanes, number); });
-}
-
-// A fault that holds every replica of a host is a fault of that host, and hits its communication
-// controller too. That is back as soon as any of the replicas is.
-Instances ProcessExecutor::lanes_of_failed_hosts(const Instances& hit, int number) const {
-  std::set<HostId> alive;
-  for (const Instance each : parts_.supervisor.processes()) {
-    if (each.node.is_replica() && parts_.lab.controls(each).held_by != number) {
-      alive.insert(each.host);
-    }
-  }
-  Instances lanes = lanes_of(hit);
-  std::erase_if(lanes, [&](Instance each) { return alive.contains(each.host); });
-  return lanes;
 }
 
 // A plant that is warned ends by itself. It is told first, so that it sees no replica die.
@@ -104,10 +80,6 @@ void ProcessExecutor::kill(const Instances& instances, bool warning) {
 
 void ProcessExecutor::start(const Instances& instances, DiskFate disk) {
   const Instances processes = as_set(parts_.supervisor.processes());
-  for (const Instance lanes : lanes_of(instances)) {
-    parts_.supervisor.signal(lanes, SIGCONT);
-    parts_.supervisor.restart(lanes);
-  }
   pool_.for_each(instances, [&](Instance each) {
     parts_.lab.controls(each).held_by = 0;
     // A plant is started through its first group, so that its disk is damaged only once.
@@ -181,16 +153,10 @@ void ProcessExecutor::set_sensor(TurbineId turbine, SensorFault fault) {
   parts_.lab.controls({NodeId::turbine(first)}).sensor_faults.at(turbine - first) = fault;
 }
 
-// An ordinary hog runs on every core that the node can use. One that steals slows only the node's
-// own core.
+// The hog takes the node's home core.
 void ProcessExecutor::set_hog(Instance instance, std::optional<verb::CpuHog> hog) {
-  auto& cores = hogged_[instance];
-  for (const auto core : std::exchange(cores, {})) hogs_.set(core, std::nullopt);
-  if (!hog) return;
-  cores.push_back(parts_.supervisor.core_of(instance));
-  const auto fallback = parts_.supervisor.fallback_of(instance);
-  if (fallback && hog->steal_percent == 0) cores.push_back(fallback);
-  for (const auto core : cores) hogs_.set(core, hog);
+  if (const auto earlier = hogged_.extract(instance)) hogs_.set(earlier.mapped(), std::nullopt);
+  if (hog) hogs_.set(hogged_[instance] = parts_.supervisor.core_of(instance), hog);
 }
 
 }  // namespace tidal::lab

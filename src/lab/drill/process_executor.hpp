@@ -64,7 +64,6 @@ class ProcessExecutor final : public Executor {
 
  private:
   void signal(const Instances& instances, int number);
-  [[nodiscard]] Instances lanes_of_failed_hosts(const Instances& hit, int number) const;
   void disarm(Instance replica);
 
   DrillParts parts_;
@@ -72,7 +71,7 @@ class ProcessExecutor final : public Executor {
   CpuHogs hogs_;
   std::map<Instance, TrueTime> killed_at_;  // of those that are dead now
   std::set<Instance> armed_;                // told to stop before their next command
-  std::map<Instance, std::vector<std::optional<os::Core>>> hogged_;
+  std::map<Instance, std::optional<os::Core>> hogged_;
 };
 
 }  // namespace tidal::lab

@@ -86,7 +86,7 @@ ResourceMeter::CpuTotals ResourceMeter::spent() const {
   CpuTotals total{.by = os::true_now(), .controllers = of_libraries_, .steal_s = steal_so_far_s()};
   for (const auto& [process, time] : supervisor_.cpu_times()) {
     const NodeId node = process.node;
-    if (node.is_replica() || is_lanes(process)) total.controllers += time;
+    if (node.is_replica()) total.controllers += time;
     if (node.is_turbine()) total.plants += time;
     if (node.is_gateway()) total.gateways += time;
   }

@@ -1,6 +1,7 @@
 #include "lab/drill/stall_detector.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "lab/drill/steal.hpp"
 #include "lab/drill/threads.hpp"
@@ -12,19 +13,12 @@ namespace {
 constexpr Duration steal_sample_period = 100ms;
 constexpr int slots_per_withholding = 10;  // pieces this close together make one record
 
-}  // namespace
-
-std::vector<TimeSpan> stalls_during(const std::vector<TimeSpan>& stalls, TimeSpan stay,
-                                    bool at_home, Duration shortest) {
-  std::vector<TimeSpan> parts;
-  for (auto stall = std::ranges::upper_bound(stalls, stay.from, {}, &TimeSpan::until);
-       stall != stalls.end() && stall->from < stay.until; ++stall) {
-    const TimeSpan part{std::max(stall->from, stay.from), std::min(stall->until, stay.until)};
-    const bool struck_at_home = at_home && part.from == stall->from;
-    if (struck_at_home || part.until - part.from >= shortest) parts.push_back(part);
-  }
-  return parts;
+template <typename Span>
+void add_all(std::set<const Span*>& hits, std::type_identity_t<std::span<const Span>> spans) {
+  for (const Span& span : spans) hits.insert(&span);
 }
+
+}  // namespace
 
 void add_piece(std::vector<Withholding>& pieces, TimeSpan late, Duration slot) {
   const Duration amount = late.until - late.from;
@@ -45,7 +39,6 @@ void StallDetector::add(const std::map<os::Core, Instances>& nodes_by_core) {
   for (const auto& [core, nodes] : nodes_by_core) {
     WatchedCore& watched = cores_[core];
     watched.at_home.insert(nodes.begin(), nodes.end());
-    for (const Instance node : nodes) watched.present[node] = {};
     if (watched.thread.joinable()) continue;
     watched.thread =
         std::jthread{[&watched, slot = slot_, own = core](const std::stop_token& stop) {
@@ -94,49 +87,47 @@ std::optional<double> StallDetector::share_out_steal(const RunInfo& run) {
   return watched_for > 0ns ? std::optional{100 * in_s(stolen) / in_s(watched_for)} : std::nullopt;
 }
 
-void StallDetector::end_stay(RecordBuffer& records, os::Core core, Instance node, TrueTime at) {
-  WatchedCore& watched = cores_.at(core);
-  const TimeSpan stay{watched.present.at(node), at};
-  const bool at_home = watched.at_home.contains(node);
-  for (const auto [from, until] :
-       stalls_during(watched.stalls, stay, at_home, stall_slots * slot_)) {
-    records.add(
-        {from, node.node, Fault{.kind = FaultKind::machine_stall, .until = until}, node.host});
-  }
-  for (const bool is_steal : {false, true}) {
-    const std::vector<Withholding>& spans = is_steal ? watched.steals : watched.pieces;
-    TrueTime& recorded = watched.recorded_until[node].at(is_steal ? 1 : 0);
-    for (auto span =
-             std::ranges::upper_bound(spans, std::max(stay.from, recorded), {}, &TimeSpan::until);
-         span != spans.end() && span->from < stay.until; ++span) {
-      const CpuWithheld record{span->until, span->amount, static_cast<std::uint16_t>(core),
-                               is_steal};
-      records.add({span->from, node.node, record, node.host});
-      recorded = span->until;
+void StallDetector::record(RecordBuffer& records, os::Core core, const Instances& parts,
+                           const Hits& hits) {
+  for (const auto [node, host] : parts) {
+    for (const TimeSpan* stall : hits.stalls) {
+      records.add(
+          {stall->from, node, Fault{.kind = FaultKind::machine_stall, .until = stall->until}, host});
+    }
+    for (const bool is_steal : {false, true}) {
+      for (const Withholding* span : is_steal ? hits.steals : hits.pieces) {
+        const CpuWithheld record{span->until, span->amount, static_cast<std::uint16_t>(core),
+                                 is_steal};
+        records.add({span->from, node, record, host});
+      }
     }
   }
+  records.flush();
 }
 
 StallSummary StallDetector::finish(RecordBuffer& records, const RunInfo& run,
-                                   const std::deque<CoreMove>& moves) {
+                                   const GroupTable& groups,
+                                   std::optional<std::span<const os::LateVisit>> visits) {
   steal_sampler_ = {};
   for (auto& [core, watched] : cores_) watched.thread = {};
   StallSummary seen{.steal_percent = share_out_steal(run)};
-  constexpr std::size_t moves_per_flush = 10'000;
-  for (std::size_t done = 0; const CoreMove& move : moves) {
-    if (++done % moves_per_flush == 0) records.flush();
-    end_stay(records, move.from, move.node, move.at);
-    const CoreChanged change{static_cast<std::uint16_t>(move.from),
-                             static_cast<std::uint16_t>(move.to)};
-    records.add({move.at, move.node.node, change, move.node.host});
-    cores_.at(move.from).present.erase(move.node);
-    cores_.at(move.to).present[move.node] = move.at;
-  }
   for (const auto& [core, watched] : cores_) {
-    for (const auto& [node, since] : watched.present) {
-      end_stay(records, core, node, TrueTime::max());
-      records.flush();
+    std::map<Instance, Hits> visitors;
+    for (const os::LateVisit& visit : visits.value_or(std::span<const os::LateVisit>{})) {
+      if (visit.core != core) continue;
+      Hits& hits = visitors[visit.controller];
+      add_all(hits.stalls, spans_that_delayed(watched.stalls, visit, run.timing.cycle));
+      add_all(hits.pieces, spans_that_delayed(watched.pieces, visit, run.timing.cycle));
+      add_all(hits.steals, spans_that_delayed(watched.steals, visit, run.timing.cycle));
     }
+    for (const Instance node : watched.at_home) {
+      Hits hits = std::exchange(visitors[node], {});
+      if (!visits || node.node.is_turbine()) add_all(hits.stalls, watched.stalls);
+      add_all(hits.pieces, watched.pieces);
+      add_all(hits.steals, watched.steals);
+      record(records, core, groups.parts_of({node}), hits);
+    }
+    for (const auto& [node, hits] : visitors) record(records, core, groups.parts_of({node}), hits);
     for (const TimeSpan& stall : watched.stalls) {
       if (stall.until < run.judged_from || stall.from > run.judged_until) continue;
       ++seen.count;

@@ -11,8 +11,7 @@
 // system's.
 #pragma once
 
-#include <array>
-#include <deque>
+#include <algorithm>
 #include <map>
 #include <set>
 #include <thread>
@@ -20,8 +19,9 @@
 
 #include "lab/drill/record_buffer.hpp"
 #include "lab/scenario/instances.hpp"
+#include "os/fault_injection.hpp"
+#include "os/realtime.hpp"
 #include "record/run_info.hpp"
-#include "site/supervisor/core_plan.hpp"
 
 namespace tidal::lab {
 
@@ -40,11 +40,14 @@ struct TimeSpan {
   bool operator==(const TimeSpan&) const = default;
 };
 
-// The parts of a core's stalls, which are sorted, that affected a node during its `stay` on that
-// core. A part shorter than `shortest` counts only if the stall began while the node was on its
-// home core, as it would for a node that cannot migrate.
-std::vector<TimeSpan> stalls_during(const std::vector<TimeSpan>& stalls, TimeSpan stay,
-                                    bool at_home, Duration shortest);
+// Those of a core's spans, which are sorted, that can have made a controller late in this visit. A
+// core's backlog outlasts its cause, so the cycle before counts too.
+template <std::derived_from<TimeSpan> Span>
+std::span<const Span> spans_that_delayed(const std::vector<Span>& spans, const os::LateVisit& visit,
+                                         Duration cycle) {
+  const auto first = std::ranges::upper_bound(spans, visit.due - cycle, {}, &TimeSpan::until);
+  return {first, std::ranges::lower_bound(first, spans.end(), visit.done, {}, &TimeSpan::from)};
+}
 
 // The machine withheld a core for at least `amount` of the span.
 struct Withholding : TimeSpan {
@@ -59,27 +62,32 @@ void add_steal(std::vector<Withholding>& steals, TimeSpan span, Duration rise, D
 
 class StallDetector {
  public:
-  // Watches each of these cores, for the nodes that start there.
+  // Watches each of these cores, for the nodes whose home it is.
   StallDetector(const std::map<os::Core, Instances>& nodes_by_core, Duration slot) : slot_(slot) {
     add(nodes_by_core);
   }
   void add(const std::map<os::Core, Instances>& nodes_by_core);  // some may be known already
 
-  // Stops watching, and records each stall as a fault of the nodes that were on its core, for as
-  // long as they were there. Also records the moves, and the time withheld. Returns a summary of
-  // the stalls in the run's judged window.
-  StallSummary finish(RecordBuffer& records, const RunInfo& run,
-                      const std::deque<CoreMove>& moves = {});
+  // Stops watching, and records each stall as a fault of the stations on its core, and of the
+  // controllers that it made late there. Without `visits`, that is every node of the core. Also
+  // records the time withheld. Returns a summary of the stalls in the run's judged window.
+  StallSummary finish(RecordBuffer& records, const RunInfo& run, const GroupTable& groups,
+                      std::optional<std::span<const os::LateVisit>> visits);
 
  private:
   struct WatchedCore {
-    std::set<Instance> at_home;            // whose home core this is
-    std::map<Instance, TrueTime> present;  // the nodes here now, and since when
+    std::set<Instance> at_home;
     std::vector<TimeSpan> stalls;
     std::vector<Withholding> pieces;
     std::vector<Withholding> steals;
-    std::map<Instance, std::array<TrueTime, 2>> recorded_until;  // of pieces, and of steals
     std::jthread thread;
+  };
+
+  // What one node suffered on one core.
+  struct Hits {
+    std::set<const TimeSpan*> stalls;
+    std::set<const Withholding*> pieces;
+    std::set<const Withholding*> steals;
   };
 
   struct StealSample {
@@ -90,7 +98,7 @@ class StallDetector {
   static void watch(const std::stop_token& stop, Duration slot, WatchedCore& watched);
   void sample_steal(const std::stop_token& stop);
   std::optional<double> share_out_steal(const RunInfo& run);
-  void end_stay(RecordBuffer& records, os::Core core, Instance node, TrueTime at);
+  static void record(RecordBuffer& records, os::Core core, const Instances& parts, const Hits& hits);
 
   Duration slot_;
   std::map<os::Core, WatchedCore> cores_;

@@ -20,7 +20,7 @@
 namespace tidal::lab {
 
 // Below every node, so that making garbage never delays one.
-inline constexpr int garbage_priority = os::controller_priority - 20;
+inline constexpr int garbage_priority = os::overrunning_priority - 1;
 
 // Above the replicas but below the stall detector, so stolen time is not recorded as a stall and
 // excuses nothing.

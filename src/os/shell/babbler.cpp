@@ -1,30 +1,21 @@
 #include "os/shell/babbler.hpp"
 
-#include <algorithm>
 #include <csignal>
 
-#include "os/clocks.hpp"
+#include "os/system.hpp"
 
 namespace tidal::os {
 
-void babble(const FaultControls& controls, Mailbox& mailbox, ReplicaEnd& own_end) {
+void babble(const FaultControls& controls, ControllerStatus& status, Wake& next) {
+  if (controls.babbling == Babbling::none) return;
   while (controls.babbling == Babbling::spins && !termination_requested()) {
   }
-  own_end.answer({true_now()});
-
-  if (const std::uint32_t posted = mailbox.outbox_bytes; controls.babbling == Babbling::floods) {
-    for (std::size_t end = posted; posted > 0 && end + posted <= mailbox.outbox.size();
-         end += posted) {
-      std::copy_n(mailbox.outbox.begin(), posted, &mailbox.outbox.at(end));
-      mailbox.outbox_bytes += posted;
-    }
-  }
-  if (controls.babbling == Babbling::scribbles) {
-    Random random{random_bits()};
-    for (std::byte& byte :
-         std::as_writable_bytes(std::span{&mailbox, 1}).first(offsetof(Mailbox, outbox) + 4)) {
-      if (random.chance(0.1)) byte = static_cast<std::byte>(random.next());
-    }
+  next = {LocalTime::min()};
+  if (controls.babbling != Babbling::scribbles) return;
+  Random random{random_bits()};
+  const std::span bytes = std::as_writable_bytes(std::span{&status, 1});
+  for (std::byte& byte : bytes.first(offsetof(ControllerStatus, running_unit))) {
+    if (random.chance(0.1)) byte = static_cast<std::byte>(random.next());
   }
 }
 

@@ -7,10 +7,14 @@
 #include <functional>
 
 #include "core/group/controller.hpp"
+#include "core/group/controller_pace.hpp"
+#include "core/wire/header.hpp"
 #include "law/library_keeper.hpp"
+#include "os/cycle_thread.hpp"
 #include "os/group_store.hpp"
 #include "os/law_guard.hpp"
 #include "os/shell/babbler.hpp"
+#include "os/shell/held_frames.hpp"
 #include "os/shell/lateness_meter.hpp"
 #include "os/shell/programs.hpp"
 #include "os/shell/save_thread.hpp"
@@ -65,14 +69,14 @@ std::vector<UnitStart> unit_starts(const ControllerArgs& args, const GroupStore&
 }
 
 // Shows the supervisor which unit is running.
-class MailboxWatch final : public UnitWatch {
+class StatusWatch final : public UnitWatch {
  public:
-  MailboxWatch(Mailbox& mailbox, const Group& group, const NodeShell& shell)
-      : mailbox_(mailbox), group_(group), shell_(shell) {}
+  StatusWatch(ControllerStatus& status, const Group& group, const NodeShell& shell)
+      : status_(status), group_(group), shell_(shell) {}
 
   void note_running(std::optional<TurbineId> unit) override {
     if (group_.size > 1) {
-      mailbox_.running_unit.store(unit ? bit_of(*unit, group_) : 0, std::memory_order_relaxed);
+      status_.running_unit.store(unit ? bit_of(*unit, group_) : 0, std::memory_order_relaxed);
     }
     FaultControls* controls = shell_.controls();
     if (controls != nullptr && unit && controls->bug != UnitBug::none) strike(*controls, *unit);
@@ -81,26 +85,49 @@ class MailboxWatch final : public UnitWatch {
   LocalTime now() override { return shell_.now(); }
 
  private:
-  Mailbox& mailbox_;
+  ControllerStatus& status_;
   Group group_;
   const NodeShell& shell_;
+};
+
+// What the process keeps when it replaces its controller.
+struct ProcessParts {
+  ProcessParts(const ControllerArgs& args, const ChildContext& context)
+      : records(context.ring(args.node.records)),
+        status(context.status(args.status)),
+        port(address_of(args.node.units.front()), 1, context.lab(),
+             Port::delayed_for_a_turbine * (1 + args.node.units.size() / 8)) {
+    port.filter_junk();
+  }
+
+  static PortAddress address_of(const NodeConfig& config) {
+    return {config.address, config.second_ip, config.host};
+  }
+
+  RecordRing records;
+  ControllerStatus& status;
+  Port port;
 };
 
 // A controller with its shell and its store, started from what is on its disk.
 class HostedController {
  public:
-  HostedController(const ControllerArgs& args, RecordRing records, const ChildContext& context,
+  HostedController(const ControllerArgs& args, const ChildContext& context, ProcessParts& process,
                    Libraries& libraries, const std::vector<Core>& cores)
       : group_(args.node.units.front().group),
         cycle_(args.node.timing().cycle),
         lateness_(args.node.timing().slot),
-        memory_(Mailbox::in(context.lane_memory(args.mailbox))),
+        pace_(args.node.timing(), args.node.units.size(), machine_time(true_now())),
+        self_(args.node.self()),
+        lab_(context.lab()),
+        status_(process.status),
+        port_(process.port),
         lock_(lock_folder_if_there(args.data_folder)),
-        shell_(args.node, records, context),
+        shell_(args.node, process.records, context),
         file_(std::filesystem::path{args.data_folder} / store_file_name,
               GroupStore::file_bytes(group_), shell_.controls()),
         store_(file_, group_, args.site_id, these_formats(shell_.controls())),
-        watch_(memory_, group_, shell_),
+        watch_(status_, group_, shell_),
         controller_({.incarnation = shell_.first_incarnation(),
                      .now = shell_.now(),
                      .laws = installed_laws(),
@@ -109,51 +136,78 @@ class HostedController {
                      .disk_turn = args.disk_turn,
                      .build = controller_build(shell_.controls()),
                      .watch = &watch_},
-                    unit_starts(args, store_, libraries, memory_.units_left_out)),
-        save_thread_(store_, mailbox_, cores),
+                    unit_starts(args, store_, libraries, status_.units_left_out)),
+        save_thread_(store_, save_finished_, cores),
         flips_seen_(shell_.controls() != nullptr ? shell_.controls()->flips.load() : 0) {
     for (auto& [unit, keeper] : libraries) keepers_.emplace_back(unit, &keeper);
   }
 
-  // Returns when asked to end, or when the node's own memory was corrupted while it slept. Until
-  // most replicas have caught up, the controller runs at a lower priority: its first wakes take
-  // page faults and step many entries, and must not delay the controllers that are serving.
-  void run(Core core) {
-    become_cycle_thread(core, joiner_priority);
+  // Returns when asked to end, or when the node's own memory was corrupted while it slept.
+  void run(Core home, const std::vector<Core>& all_cores) {
+    CycleThread thread{home, all_cores, cycle_ / 2};
     seal();
     const WorkingSet pages = working_set();
-    for (bool is_joining = true; !termination_requested();) {
+    while (!termination_requested()) {
+      const ControllerPace::Rest rest = pace_.plan_rest(machine_now(), port_.is_flooded());
+      thread.finish_wake();
+      place(thread);
       const std::byte* next_record = shell_.next_record();
-      const std::optional<WakeCall> call = mailbox_.await_call(pages);
+      sleep_through(rest);
+      pages.prefetch();
       __builtin_prefetch(next_record);
-      if (!call) continue;
       for (const Region region : sealed_) prefetch_lines(region);
-      const Duration queued = call->age(true_now());
+      const TrueTime began = true_now();
+      pace_.note_rest_ended(rest.until, machine_time(began));
+      place(thread);
       if (memory_checksum(sealed_) != checksum_at_sleep_) {
         controller_.for_each_unit([this](NodeId id) {
           shell_.record_of(id, true_now(), Event{{}, EventKind::corrupt, id.index});
         });
         break;
       }
-      for (const auto& [unit, keeper] : keepers_) {
-        if (keeper->update()) controller_.on_laws_changed(unit);
+      prepare();
+      read_frames();
+      if (pace_.due() > machine_now()) {
+        seal();
+      } else {
+        wake(began);
       }
-      const NextWake next = wake(*call);
-      seal();
-      if (is_joining && !controller_.is_catching_up() &&
-          controller_.clock().state(shell_.now()) == ClockState::synchronized) {
-        raise_to_real_time(controller_priority);
-        is_joining = false;
-      }
-      if (FaultControls* controls = shell_.controls()) follow_controls(*controls);
-      record_lateness(*call, queued);
-      answer(next);
     }
     shell_.record_totals(controller_.traffic(), true_now());
-    leave_real_time();
   }
 
  private:
+  static LocalTime machine_now() { return machine_time(true_now()); }
+
+  // Until most replicas have caught up, the controller runs at a lower priority: its first wakes
+  // take page faults and step many entries, and must not delay the controllers that are serving.
+  void place(CycleThread& thread) const {
+    const CpuGrant grant = status_.grant.load(std::memory_order_relaxed);
+    const int most = is_joining_ || pace_.is_behind() ? joiner_priority : controller_priority;
+    thread.place(std::min<int>(grant.priority, most),
+                 grant.must_roam != 0 || pace_.is_late(machine_now()) || getenv("ROAM"));
+  }
+
+  // The answers that waited for a save leave as soon as it ends, and need no wake of the replicas.
+  void sleep_through(ControllerPace::Rest rest) {
+    const TrueTime until = true_time(rest.until);
+    if (rest.ends_at_datagram) {
+      port_.await(until);
+      return finish_save();
+    }
+    while (true_now() < until && !termination_requested()) {
+      save_finished_.wait_until(until);
+      finish_save();
+    }
+  }
+
+  void finish_save() {
+    const std::optional<bool> synced = save_thread_.take_outcome();
+    if (!synced) return;
+    held_.finish_save(*synced, [this](const Datagram& frame) { send(frame); });
+    controller_.save_finished(*synced);
+  }
+
   void seal() {
     sealed_ = controller_.regions();
     checksum_at_sleep_ = memory_checksum(sealed_);
@@ -163,7 +217,8 @@ class HostedController {
   [[nodiscard]] WorkingSet working_set() const {
     constexpr std::size_t page = 4096;
     WorkingSet pages;
-    mailbox_.add_to(pages);
+    pages.add(&status_);
+    pages.add(&port_);
     pages.add_range(::getauxval(AT_SYSINFO_EHDR), 1);  // the kernel's code that reads its clocks
     pages.add(&shell_);
     pages.add(keepers_.data());
@@ -178,49 +233,76 @@ class HostedController {
     return pages;
   }
 
-  NextWake wake(const WakeCall& call) {
-    shell_.add(call.counts);
-    controller_.set_lane_load(call.load);
-    if (shell_.prepare(controller_)) {
-      for (const NodeConfig& unit : shell_.node_configs()) {
-        for (const auto& [id, keeper] : keepers_) {
-          if (id == unit.self.unit) keeper->follow(unit);
-        }
+  void prepare() {
+    for (const auto& [unit, keeper] : keepers_) {
+      if (keeper->update()) controller_.on_laws_changed(unit);
+    }
+    if (!shell_.prepare(controller_)) return;
+    for (const NodeConfig& unit : shell_.node_configs()) {
+      for (const auto& [id, keeper] : keepers_) {
+        if (id == unit.self.unit) keeper->follow(unit);
       }
     }
-    while (const auto each = mailbox_.next_frame())
-      shell_.deliver(controller_, each->frame, each->at);
-    // After a pause, the frames that came meanwhile are in the other inbox. Read them before
-    // acting.
-    is_behind_ = !is_behind_ && call.age(true_now()) > cycle_;
-    if (is_behind_) return {true_now()};
-
-    if (const auto synced = save_thread_.take_outcome()) controller_.save_finished(*synced);
-    const NextWake next = shell_.advance(controller_);
-    const std::span<const UnitSave> batch = controller_.take_saves();
-    shell_.transmit(controller_, std::bind_front(&ReplicaEnd::post, &mailbox_));
-    if (!batch.empty()) save_thread_.save(batch);
-    // Cold clocks do not agree yet. Their controllers must still wake together, or nothing would
-    // pack.
-    if (is_cold_) is_cold_ = controller_.clock().state(shell_.now()) == ClockState::cold;
-    if (is_cold_ && controller_.is_assigned()) return {rounded_up(next.at, cycle_ / 2)};
-    return next;
   }
 
-  void answer(NextWake next) {
-    const FaultControls* controls = shell_.controls();
-    if (controls == nullptr || controls->babbling == Babbling::none) return mailbox_.answer(next);
-    babble(*controls, memory_, mailbox_);
-  }
-
-  void record_lateness(const WakeCall& call, Duration queued) {
-    const auto record = [this](TrueTime at, const std::optional<LateWake>& late) {
-      if (!late) return;
-      controller_.for_each_unit([&](NodeId id) { shell_.record_of(id, at, *late); });
+  // After a pause, which may also fall in the middle of a read, the controller first takes what has
+  // come meanwhile, and only then acts.
+  void read_frames() {
+    constexpr int most_reads = 4;
+    const auto take = [this](const ReceivedDatagram& datagram, NetworkIndex network) {
+      if (!shell_.deliver(controller_, datagram, network)) return false;
+      if (Header header; Decoder{datagram.bytes}.get(header) && header.from.is_turbine()) {
+        pace_.note_sample(machine_time(datagram.at));
+      }
+      return true;
     };
+    for (int read = 0; read < most_reads; ++read) {
+      const TrueTime began = true_now();
+      port_.read_fresh(inboxes_, take);
+      if (!port_.has_backlog() && true_now() - began <= cycle_) return;
+    }
+  }
+
+  void wake(TrueTime began) {
+    const CpuLoad of_host = status_.grant.load(std::memory_order_relaxed).load;
+    controller_.set_cpu_load({std::max(of_host.busy_percent, pace_.load().busy_percent),
+                              std::max(of_host.shed_units, pace_.load().shed_units)});
+    finish_save();
+    const NextWake asked = shell_.advance(controller_);
+    const std::span<const UnitSave> batch = controller_.take_saves();
+    shell_.transmit(controller_, [this](const Datagram& frame) {
+      frame.after_save ? held_.hold(frame) : send(frame);
+    });
+    if (!batch.empty()) save_thread_.save(batch);
+    seal();
+    is_joining_ = is_joining_ && (controller_.is_catching_up() ||
+                                  controller_.clock().state(shell_.now()) != ClockState::synchronized);
+    Wake next{.at = machine_time(asked.at), .latest = machine_time(asked.latest)};
+    if (FaultControls* controls = shell_.controls()) {
+      follow_controls(*controls);
+      babble(*controls, status_, next);
+    }
     const TrueTime now = true_now();
-    record(call.sent_at, lateness_.note_sending(call.sent_at, now));
-    record(now, lateness_.finish_wake(now, call.due, ::sched_getcpu(), queued));
+    record_lateness(true_time(pace_.due()), began, now);
+    pace_.finish_wake(next, machine_time(now));
+    status_.wakes.store(status_.wakes.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+  }
+
+  void send(const Datagram& frame) {
+    for (int copies = copies_of_each_frame(shell_.controls()); copies > 0; --copies) {
+      if (!pace_.may_send(frame.bytes.size(), machine_now())) return;
+      shell_.send(port_, frame);
+    }
+  }
+
+  void record_lateness(TrueTime due, TrueTime began, TrueTime now) {
+    const Core here = ::sched_getcpu();
+    const auto late = lateness_.finish_wake(now, due, here, std::max(began - due, 0ns));
+    if (!late) return;
+    controller_.for_each_unit([&](NodeId id) { shell_.record_of(id, now, *late); });
+    if (lab_ == nullptr) return;
+    lab_->note({self_, here, late->due, now});
+    if (late->core != here) lab_->note({self_, late->core, late->due, now});
   }
 
   void follow_controls(FaultControls& controls) {
@@ -249,29 +331,33 @@ class HostedController {
   Group group_;
   Duration cycle_;
   LatenessMeter lateness_;
-  Mailbox& memory_;
-  ReplicaEnd mailbox_{memory_};
+  ControllerPace pace_;
+  Instance self_;
+  const LabMemory* lab_;
+  ControllerStatus& status_;
+  Port& port_;
+  HeldFrames held_;
+  Semaphore save_finished_;
   Descriptor lock_;
   NodeShell shell_;
   DiskFile file_;
   GroupStore store_;
-  MailboxWatch watch_;
+  StatusWatch watch_;
   Controller controller_;
   SaveThread save_thread_;  // which ends first, since it reads the controller's states
-  bool is_cold_ = true;
-  bool is_behind_ = false;
+  bool is_joining_ = true;
   std::uint32_t flips_seen_;
+  Inboxes inboxes_;
 };
 
 }  // namespace
 
 void run_controller(const ChildContext& context) {
   catch_termination();
-  let_termination_interrupt();  // its lane may be gone, and never wake it again
   const auto first = context.args<ControllerArgs>();
-  const RecordRing ring = context.ring(first.node.records);
+  ProcessParts process{first, context};
   const std::vector<Core> cores = allowed_cores();
-  // Longer than the guardian takes to demote it, and than any call of a library, which inherits it.
+  // Longer than it takes to demote itself, and than any call of a library, which inherits it.
   limit_real_time_runs(std::max<Duration>(25 * first.node.timing().cycle, 250ms));
   installed_laws();  // fingerprints them now, under a guard of its own
   const LawGuard guard{law_budget(first.node.timing().slot)};
@@ -279,7 +365,7 @@ void run_controller(const ChildContext& context) {
   // A corrupted controller is replaced by a new incarnation, in the same process.
   while (!termination_requested()) {
     const auto args = context.args<ControllerArgs>();
-    HostedController{args, ring, context, libraries, cores}.run(args.node.core);
+    HostedController{args, context, process, libraries, cores}.run(args.node.core, args.cores);
     pin_to(cores);
   }
 }

@@ -13,14 +13,7 @@ constexpr Duration idle_period = 100ms;
 HostedGroup::RetainingStation::RetainingStation(HostedGroup& group, const NodeConfig& config,
                                                 const StationStart& start,
                                                 std::span<StationUnit* const> units)
-    : Station(config, start, units), group_(group) {
-  group_.port_->links().relink(group_.id_, config.peers);
-}
-
-void HostedGroup::RetainingStation::relink(std::span<const NodeConfig> units) {
-  Station::relink(units);
-  group_.port_->links().relink(group_.id_, units.front().peers);
-}
+    : Station(config, start, units), group_(group) {}
 
 Wake HostedGroup::RetainingStation::advance(LocalTime now) {
   const Wake wake = Station::advance(now);
@@ -64,8 +57,8 @@ void HostedGroup::prepare() {
   is_running_ = any_is_ready && !shell_.is_retired();
 }
 
-void HostedGroup::deliver(const UnpackedFrame& frame, TrueTime at) {
-  if (is_running_) shell_.deliver(*station_, frame, at);
+bool HostedGroup::deliver(const ReceivedDatagram& datagram, NetworkIndex network) {
+  return is_running_ && shell_.deliver(*station_, datagram, network);
 }
 
 void HostedGroup::wake() {
@@ -73,9 +66,8 @@ void HostedGroup::wake() {
     due_ = true_now() + idle_period;
     return;
   }
-  shell_.add(port_->links().take_counts(id_));
   due_ = shell_.advance(*station_).at;
-  shell_.transmit(*station_, std::bind_front(&Port::put, port_, id_));
+  shell_.transmit(*station_, [this](const Datagram& each) { shell_.send(*port_, each); });
   has_woken_ = true;
 }
 

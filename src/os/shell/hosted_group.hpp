@@ -25,24 +25,22 @@ class HostedGroup {
   [[nodiscard]] NodeId id() const { return id_; }
   [[nodiscard]] TrueTime due() const { return due_; }
 
-  // The steps of a wake. The port is flushed before the last, which returns whether the turbines'
+  // The steps of a wake. The last returns whether the turbines'
   // states must be saved at once.
   void prepare();
-  void deliver(const UnpackedFrame& frame, TrueTime at);
+  bool deliver(const ReceivedDatagram& datagram, NetworkIndex network);
   void wake();
   bool hand_over();
 
   void shut_down();  // only after the last wake
 
  private:
-  // Retains each change of a latch before the shell can record it or send it. The port follows its
-  // links.
+  // Retains each change of a latch before the shell can record it or send it.
   class RetainingStation : public Station {
    public:
     RetainingStation(HostedGroup& group, const NodeConfig& config, const StationStart& start,
                      std::span<StationUnit* const> units);
 
-    void relink(std::span<const NodeConfig> units);
     Wake advance(LocalTime now);
 
    private:

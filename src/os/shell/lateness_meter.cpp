@@ -7,15 +7,10 @@ namespace tidal::os {
 
 std::optional<LateWake> LatenessMeter::finish_wake(TrueTime now, TrueTime called_for, Core core,
                                                    Duration queued) {
-  const TrueTime due = due_ = std::max(called_for, std::exchange(slept_at_, now));
+  const TrueTime due = std::max(called_for, std::exchange(slept_at_, now));
   const auto slept_on = static_cast<std::uint16_t>(std::exchange(core_, core));
   if (due >= now - slot_) return std::nullopt;
   return LateWake{due, slept_on, std::min(queued, now - due)};
-}
-
-std::optional<LateWake> LatenessMeter::note_sending(TrueTime sent_at, TrueTime now) const {
-  if (sent_at > now || sent_at <= slept_at_ || sent_at - slept_at_ <= slot_) return std::nullopt;
-  return LateWake{std::min(due_, slept_at_), static_cast<std::uint16_t>(core_)};
 }
 
 }  // namespace tidal::os

@@ -13,18 +13,13 @@ class LatenessMeter {
  public:
   explicit LatenessMeter(Duration slot) : slot_(slot) {}
 
-  // Call at the end of each wake. Returns a record of it if it ended over a slot after it was due.
-  // `queued` is for how long the replica had to wait for the core, once its lane had woken it.
+  // Call when the wake's frames have left. Returns a record of it if that is over a slot after it
+  // was due. `queued` is for how long it then had to wait for a core.
   std::optional<LateWake> finish_wake(TrueTime now, TrueTime called_for, Core core,
                                       Duration queued = {});
 
-  // Call before that, with the time at which the lane sent the frames of the wake before. Returns a
-  // record of that wake if they waited for over a slot. The record's time is `sent_at`.
-  [[nodiscard]] std::optional<LateWake> note_sending(TrueTime sent_at, TrueTime now) const;
-
  private:
   Duration slot_;
-  TrueTime due_;  // of the last wake
   TrueTime slept_at_ = TrueTime::max();
   Core core_ = 0;
 };

@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "core/link/station_schedule.hpp"
+#include "core/wire/header.hpp"
 #include "os/launch_args.hpp"
 #include "os/realtime.hpp"
 #include "os/shell/hosted_group.hpp"
@@ -103,7 +104,9 @@ class HostedStation {
   HostedStation(const NodeConfig& first, std::size_t turbines, const LabMemory* lab)
       : timing_(first.timetable.timing),
         port_({first.address, first.second_ip}, turbines, lab,
-              turbines * Port::delayed_for_a_turbine) {}
+              turbines * Port::delayed_for_a_turbine) {
+    port_.filter_junk();
+  }
 
   [[nodiscard]] Port& port() { return port_; }
   void add(HostedGroup& group) { groups_.push_back(&group); }
@@ -118,17 +121,23 @@ class HostedStation {
   }
 
  private:
+  // What is for none of them goes to the first, which counts it as junk.
+  HostedGroup& group_for(Bytes datagram) {
+    const NodeId to = addressee_of(datagram).value_or(NodeId{});
+    const auto found = std::ranges::lower_bound(groups_, to, {}, &HostedGroup::id);
+    return found != groups_.end() && (*found)->id() == to ? **found : *groups_.front();
+  }
+
   void wake(Inboxes& inboxes, Semaphore& saver) {
     const TrueTime began = true_now();
     for (HostedGroup* group : groups_) group->prepare();
-    port_.read_fresh(inboxes, [this](const UnpackedFrame& frame, TrueTime at) {
-      (*std::ranges::lower_bound(groups_, frame.to, {}, &HostedGroup::id))->deliver(frame, at);
+    port_.read_fresh(inboxes, [this](const ReceivedDatagram& datagram, NetworkIndex network) {
+      return group_for(datagram.bytes).deliver(datagram, network);
     });
     for (HostedGroup* group : groups_) {
       if (group->due() <= began) group->wake();
     }
     schedule_.note_wake(true_now() - began, began - std::exchange(last_wake_, began));
-    port_.flush();
     bool must_save = false;
     for (HostedGroup* group : groups_) must_save |= group->hand_over();
     if (must_save) saver.post();

@@ -1,6 +1,6 @@
 // The two real-time programs, and the launch arguments that their supervisor gives them.
 //
-// tidal-controller runs one group's controller, or the communication controller of a host.
+// tidal-controller runs one group's controller.
 // tidal-plant runs many stations of simulated turbines on a few threads, each station with its own
 // oscillator. A running plant can lose turbines but never gain any: those that a stage adds get a
 // new process.
@@ -38,31 +38,11 @@ struct ControllerArgs {
   std::string data_folder;
   std::uint8_t disk_turn = 0;  // staggers saves: see assign_disk_turns
   std::uint32_t site_id = 0;
-  MemoryWindow mailbox;
+  MemoryWindow status;
+  std::vector<Core> cores;  // over which it roams while it is late
   std::string laws_folder;       // as in a LaunchPlan
   std::vector<Hash> first_laws;  // of each of the units, if it has never run
 };
-
-struct MailboxArgs {
-  NodeId replica;
-  MemoryWindow mailbox;
-  std::vector<Peer> peers;  // with the keys for envelopes only
-  std::size_t units = 1;
-};
-
-struct LaneArgs {
-  PortAddress address;
-  Core core = 0;
-  MemoryWindow status;
-  std::vector<MailboxArgs> replicas;
-};
-
-// For a communication controller, whose title begins with `lanes_title`.
-struct LanesArgs {
-  Timing timing;
-  std::vector<LaneArgs> lanes;
-};
-inline constexpr std::string_view lanes_title = "lanes of";
 
 struct PlantArgs {
   std::vector<NodeArgs> stations;  // one for each group. Those with the same core share a thread
@@ -98,7 +78,6 @@ void save_retained_proofs(const std::filesystem::path& folder, std::size_t first
 
 // These return after SIGTERM. They throw InputError, but only while starting.
 void run_controller(const ChildContext& context);
-void run_lanes(const ChildContext& context);
 void run_plant(const ChildContext& context);
 
 }  // namespace tidal::os

@@ -6,8 +6,8 @@
 
 namespace tidal::os {
 
-SaveThread::SaveThread(GroupStore& store, ReplicaEnd& mailbox, const std::vector<Core>& cores)
-    : store_(store), mailbox_(mailbox), thread_([this, cores] { serve(cores); }) {}
+SaveThread::SaveThread(GroupStore& store, Semaphore& finished, const std::vector<Core>& cores)
+    : store_(store), finished_(finished), thread_([this, cores] { serve(cores); }) {}
 
 SaveThread::~SaveThread() {
   closing_ = true;
@@ -37,8 +37,8 @@ void SaveThread::serve(const std::vector<Core>& cores) {
     wake_.wait_until();
     if (status_ != SaveStatus::saving) continue;
     const bool is_synced = std::ranges::all_of(batch_, write) && store_.sync();
-    mailbox_.finish_save(is_synced);
     status_ = is_synced ? SaveStatus::synced : SaveStatus::failed;
+    finished_.post();
   }
 }
 

@@ -6,17 +6,17 @@
 
 #include "core/group/controller.hpp"
 #include "os/group_store.hpp"
-#include "os/mailbox.hpp"
 #include "os/realtime.hpp"
 
 namespace tidal::os {
 
 class SaveThread {
  public:
-  SaveThread(GroupStore& store, ReplicaEnd& mailbox, const std::vector<Core>& cores);
+  // It posts `finished` after each save.
+  SaveThread(GroupStore& store, Semaphore& finished, const std::vector<Core>& cores);
   ~SaveThread();
 
-  // Writes the batch, syncs once, and releases the frames that waited for it. The batch must stay
+  // Writes the batch, and syncs once. The batch must stay
   // unchanged until `take_outcome` has returned an outcome, and no other may be given before.
   void save(std::span<const UnitSave> batch);
 
@@ -29,7 +29,7 @@ class SaveThread {
   void serve(const std::vector<Core>& cores);
 
   GroupStore& store_;
-  ReplicaEnd& mailbox_;
+  Semaphore& finished_;
   std::span<const UnitSave> batch_;  // owned by the saving thread while the status is `saving`
   std::atomic<SaveStatus> status_ = SaveStatus::idle;
   std::atomic<bool> closing_ = false;

@@ -33,8 +33,7 @@ NodeShell::NodeShell(const NodeArgs& args, RecordRing records, const ChildContex
 }
 
 void NodeShell::record_totals(const Traffic& traffic, TrueTime at) {
-  record(at, TrafficTotals{
-                 incarnation_, link_counts_.added_to(traffic), {wakes_, link_counts_.bytes_sent}});
+  record(at, TrafficTotals{incarnation_, traffic, {wakes_, bytes_sent_}});
 }
 
 void NodeShell::skip_old_probes(TrueTime woke) {

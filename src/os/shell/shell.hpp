@@ -5,15 +5,20 @@
 #pragma once
 
 #include "core/clock/node.hpp"
-#include "core/link/delivery.hpp"
 #include "os/hardware_clock.hpp"
 #include "os/launch_args.hpp"
-#include "os/mailbox.hpp"
+#include "os/port.hpp"
 #include "os/record_ring.hpp"
 #include "os/shell/programs.hpp"
 #include "record/records.hpp"
 
 namespace tidal::os {
+
+// A node's Wake, converted to true time.
+struct NextWake {
+  TrueTime at;
+  TrueTime latest = at;
+};
 
 class NodeShell {
  public:
@@ -38,8 +43,9 @@ class NodeShell {
     return node_configs_.update(node);  // safe here, because the outbox is empty
   }
 
-  void deliver(Node auto& node, const UnpackedFrame& frame, TrueTime at) {
-    tidal::deliver(node, frame, oscillator_.read(at));
+  // Returns whether the datagram was of use.
+  bool deliver(Node auto& node, const ReceivedDatagram& datagram, NetworkIndex network) {
+    return os::deliver(node, datagram.bytes, oscillator_.read(datagram.at), network);
   }
 
   // The node's log entries are recorded before any datagram that results from them is sent.
@@ -51,14 +57,17 @@ class NodeShell {
     return {oscillator_.when(wake.at), oscillator_.when(wake.latest.value_or(wake.at))};
   }
 
-  // Calls `post` with each frame, and the time at which it was sealed.
+  // Calls `post` with each frame, as soon as it has been sealed.
   void transmit(Node auto& node, const auto& post) {
-    TrueTime sealed = true_now();
-    for (; const auto datagram = node.transmit(oscillator_.read(sealed)); sealed = true_now()) {
+    while (const auto datagram = node.transmit(now())) {
       if (controls_ != nullptr && controls_->stop_before_command) stop_if_command(*datagram);
-      post(*datagram, sealed);
+      post(*datagram);
     }
     record_log_entries(node);
+  }
+
+  void send(const Port& port, const Datagram& datagram) {
+    bytes_sent_ += port.send(self_.node, datagram);
   }
 
   void add_to(WorkingSet& pages) const {
@@ -68,7 +77,6 @@ class NodeShell {
   }
   [[nodiscard]] const std::byte* next_record() const { return records_.next_place(); }
 
-  void add(const LinkCounts& counts) { link_counts_ += counts; }
   void record(TrueTime at, const Record& record) { record_of(self_.node, at, record); }
   void record_of(NodeId part, TrueTime at, const Record& record);
   void record_totals(const Traffic& traffic, TrueTime at);
@@ -110,7 +118,7 @@ class NodeShell {
   HardwareOscillator oscillator_;
   RecordRing records_;
   std::uint64_t wakes_ = 0;
-  LinkCounts link_counts_;
+  std::uint64_t bytes_sent_ = 0;
   TrueTime advanced_at_;
   TrueTime next_probe_;
 

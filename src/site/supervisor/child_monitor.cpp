@@ -11,7 +11,7 @@
 
 #include "os/clocks.hpp"
 #include "os/system.hpp"
-#include "site/supervisor/hang_watch.hpp"
+#include "site/supervisor/hang_timers.hpp"
 
 namespace tidal {
 namespace {

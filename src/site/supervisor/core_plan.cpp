@@ -8,8 +8,6 @@
 #include <tuple>
 #include <utility>
 
-#include "core/link/lane_schedule.hpp"
-
 namespace tidal {
 namespace {
 
@@ -19,6 +17,11 @@ constexpr std::size_t cores_per_plant_core = 8;
 
 // Waking an idle core is expensive, so replicas share one until it is busy a seventh of the time.
 constexpr std::size_t replicas_worth_a_core = 24;
+constexpr std::size_t replicas_on_a_home_core = 50;  // at most, if the host has enough cores
+
+// As how many single replicas a controller counts. Most of the time of one that has a single unit
+// goes to the switch between processes and to cold caches.
+constexpr std::size_t wake_weight(std::size_t units) { return 1 + (units - 1) / 4; }
 
 // About how much CPU each takes in a cycle; see journal/scale.md. A station's is for its datagrams.
 constexpr Duration replica_work = 45us;
@@ -43,7 +46,7 @@ struct CoreDivision {
 };
 
 CoreDivision divide(std::span<const os::Core> cores, CoreDemand demand, std::size_t replicas,
-                    std::size_t lanes) {
+                    std::size_t homes) {
   if (cores.size() < fewest_cores_to_divide) return {cores, cores, cores};
   // The first cores do the housekeeping, because they tend to take the machine's interrupts.
   // Large groups make the rest so cheap that it can need more than its usual share.
@@ -66,121 +69,77 @@ CoreDivision divide(std::span<const os::Core> cores, CoreDemand demand, std::siz
   const std::size_t turbines =
       std::max({cores.size() / cores_per_plant_core, wanted, std::size_t{1}});
   const std::size_t needed =
-      std::max<std::size_t>(std::min(replicas / replicas_worth_a_core, lanes), replicas_per_unit);
+      std::max<std::size_t>(std::min(replicas / replicas_worth_a_core, homes), replicas_per_unit);
   const auto used = rest.last(std::min(turbines + needed, rest.size()));
   return {cores.first(cores.size() - used.size()), used.first(turbines), used.subspan(turbines)};
 }
 
-struct PlannedLane {
-  Address address;
-  std::vector<TurbineId> units;
-  std::set<Duration> phases;
-  bool is_on_spare = false;
-};
-
-// The lanes on one core.
+// The controllers whose home is one core.
 struct CoreLoad {
-  std::size_t lanes = 0;
-  std::set<TurbineId> units;
+  std::size_t weight = 0;
+  std::set<TurbineId> groups;
   std::multiset<Duration> phases;
 
-  // A batch may run on into the next slot, so neighbouring phases clash too, by half.
-  [[nodiscard]] std::size_t clashes_with(const PlannedLane& lane, const Timing& timing) const {
+  // A wake may run on into the next slot, so neighbouring phases clash too, by half.
+  [[nodiscard]] std::size_t clashes_with(Duration phase, const Timing& timing) const {
     std::size_t clashes = 0;
-    for (const Duration own : lane.phases) {
-      for (const Duration apart : {0ns, 0ns, timing.slot, timing.cycle - timing.slot})
-        clashes += phases.count((own + apart) % timing.cycle);
-    }
+    for (const Duration apart : {0ns, 0ns, timing.slot, timing.cycle - timing.slot})
+      clashes += phases.count((phase + apart) % timing.cycle);
     return clashes;
-  }
-  [[nodiscard]] auto units_shared_with(const PlannedLane& lane) const {
-    return std::ranges::count_if(lane.units, [&](TurbineId unit) { return units.contains(unit); });
   }
 };
 
-// Those on spares come last, because they usually stand empty.
-std::vector<PlannedLane> lanes_of(const Schedule& schedule, const std::vector<Instance>& nodes) {
-  std::map<std::pair<bool, Address>, std::vector<TurbineId>> units;
-  for (const Instance each : nodes) {
-    if (!each.node.is_replica()) continue;
-    units[{schedule.is_spare(each.host), schedule.address_of(each)}].push_back(each.node.unit);
-  }
-  std::vector<PlannedLane> lanes;
-  lanes.reserve(units.size());
-  for (const auto& [key, own] : units) {
-    lanes.push_back({key.second, own, {}, key.first});
-    for (const TurbineId unit : own) lanes.back().phases.insert(schedule.units[unit].phase);
-  }
-  return lanes;
+std::size_t homes_for(const std::vector<NodeId>& controllers, const Schedule& schedule) {
+  std::size_t weight = 0;
+  for (const NodeId each : controllers) weight += wake_weight(schedule.units[each.unit].group.size);
+  return (weight + replicas_on_a_home_core - 1) / replicas_on_a_home_core;
 }
 
-// Other supervisors may run other hosts on the same cores. Each begins where those before it would
-// have ended, which spreads them without any coordination.
-std::size_t lanes_before(Address first, const Schedule& schedule) {
-  std::set<Address> before;
-  for (const UnitPlan& unit : schedule.units) {
-    for (const ReplicaPlan& replica : unit.replicas) {
-      if (replica.address < first) before.insert(replica.address);
-    }
+// Other supervisors may run other hosts on the same cores. So each takes only as many as it needs,
+// and begins where those before it would have ended, which spreads them without any coordination.
+std::vector<os::Core> homes_of(const std::vector<Instance>& controllers, const Schedule& schedule,
+                               std::span<const os::Core> cores) {
+  std::map<HostId, std::vector<NodeId>> by_host;
+  for (const Instance each : controllers) by_host[each.host].push_back(each.node);
+  std::size_t first = 0;
+  for (HostId host = 0; host < by_host.begin()->first; ++host) {
+    first += homes_for(schedule.controllers_on(host), schedule);
   }
-  return before.size();
+  std::size_t count = 0;
+  for (const auto& [host, own] : by_host) count += homes_for(own, schedule);
+  if (by_host.size() >= replicas_per_unit) count = cores.size();
+  std::vector<os::Core> homes;
+  while (homes.size() < std::min(count, cores.size())) {
+    homes.push_back(cores[(first + homes.size()) % cores.size()]);
+  }
+  return homes;
 }
 
-std::vector<os::Core> rotated(std::span<const os::Core> cores, std::size_t by) {
-  std::vector<os::Core> turned;
-  turned.reserve(cores.size());
-  for (std::size_t i = 0; i < cores.size(); ++i) turned.push_back(cores[(i + by) % cores.size()]);
-  return turned;
-}
-
-// The lanes of one core get different fallbacks, so that they overload none. Housekeeping cores are
-// the last resort, because process starts and disks delay them.
-//
-// No supervisor knows of another's lanes. So each begins its choice at a distance from its first
-// home core that grows with every lap of lanes round the cores, or all would fall back to one core.
-void choose_fallbacks(CorePlan& plan, const std::vector<PlannedLane>& lanes,
-                      const CoreDivision& division, std::size_t earlier_lanes,
-                      std::map<os::Core, CoreLoad> loads) {
-  const std::size_t laps = earlier_lanes / division.replicas.size();
-  const std::size_t distance = 1 + laps % std::max<std::size_t>(division.replicas.size() - 1, 1);
-  std::vector<os::Core> choice = rotated(division.replicas, earlier_lanes + distance);
-  if (choice.size() < 2 * std::size_t{replicas_per_unit}) {
-    choice.insert(choice.end(), division.housekeeping.begin(), division.housekeeping.end());
-  }
-  std::map<std::pair<os::Core, os::Core>, int> fallbacks_between;
-  for (const PlannedLane& lane : lanes) {
-    const os::Core home = plan.core_of.at(lane.address);
-    const os::Core best = std::ranges::min(choice, {}, [&](os::Core core) {
-      return std::tuple{core == home, loads[core].units_shared_with(lane),
-                        fallbacks_between[{home, core}], loads[core].lanes};
-    });
-    if (best == home) continue;
-    plan.fallback_of[lane.address] = best;
-    ++fallbacks_between[{home, best}];
-    ++loads[best].lanes;
-  }
-}
-
-void place_lanes(CorePlan& plan, const Schedule& schedule, const std::vector<PlannedLane>& lanes,
-                 const CoreDivision& division) {
-  const std::size_t earlier_lanes = lanes_before(lanes.front().address, schedule);
-  const std::vector<os::Core> cores = rotated(division.replicas, earlier_lanes);
-  plan.relief = rotated(plan.relief, earlier_lanes);
+// The groups are dealt out in their order, so that each core has low ones and high ones. The
+// controllers on spares come last, because they usually do not run.
+void place_controllers(CorePlan& plan, const Schedule& schedule, std::vector<Instance> controllers,
+                       std::span<const os::Core> cores) {
+  std::ranges::sort(controllers, {}, [&](Instance each) {
+    return std::pair{schedule.is_spare(each.host), each};
+  });
+  const std::vector<os::Core> homes = homes_of(controllers, schedule, cores);
   std::map<os::Core, CoreLoad> loads;
-  for (const PlannedLane& lane : lanes) {
-    const os::Core best = std::ranges::min(cores, {}, [&](os::Core core) {
-      return std::tuple{loads[core].lanes, loads[core].units_shared_with(lane),
-                        loads[core].clashes_with(lane, schedule.config.timing)};
+  for (const Instance each : controllers) {
+    if (plan.core_of.contains(schedule.address_of(each))) continue;
+    const UnitPlan& unit = schedule.units[each.node.unit];
+    const os::Core best = std::ranges::min(homes, {}, [&](os::Core core) {
+      const CoreLoad& load = loads[core];
+      return std::tuple{load.groups.contains(each.node.unit), load.weight,
+                        load.clashes_with(unit.phase, schedule.config.timing)};
     });
-    plan.core_of[lane.address] = best;
-    ++loads[best].lanes;
-    loads[best].phases.insert(lane.phases.begin(), lane.phases.end());
-    loads[best].units.insert(lane.units.begin(), lane.units.end());
+    plan.core_of[schedule.address_of(each)] = best;
+    loads[best].weight += wake_weight(unit.group.size);
+    loads[best].phases.insert(unit.phase);
+    loads[best].groups.insert(each.node.unit);
   }
-  choose_fallbacks(plan, lanes, division, earlier_lanes, loads);
 }
 
-// Another supervisor may run lanes or stations on a gateway's machine, but then at its address.
+// Another supervisor may run controllers or stations on a gateway's machine, but then at its address.
 bool is_only_for_gateways(const Schedule& schedule, const std::vector<Instance>& nodes) {
   std::set<std::uint32_t> real_time_ips;
   for (const UnitPlan& unit : schedule.units) {
@@ -211,7 +170,6 @@ CorePlan plan_cores(const Schedule& schedule, const std::vector<Instance>& nodes
     of_turbines += turbine_work + (units - 1) * grouped_turbine_work;
     stations.emplace(schedule.units[each.node.unit].phase, schedule.address_of(each));
   }
-  const std::vector<PlannedLane> lanes = lanes_of(schedule, nodes);
   std::size_t replicas = 0;  // or as many single ones as would take the same time
   for (const NodeId each : controllers)
     replicas += wake_weight(schedule.units[each.unit].group.size);
@@ -219,17 +177,20 @@ CorePlan plan_cores(const Schedule& schedule, const std::vector<Instance>& nodes
   const CoreDemand demand{in_s(of_turbines + std::ssize(stations) * station_work) / cycle_s,
                           in_s(static_cast<std::int64_t>(replicas) * replica_work) / cycle_s,
                           in_s(of_housekeeping) / cycle_s};
-  const CoreDivision division = divide(cores, demand, replicas, lanes.size());
+  const CoreDivision division = divide(cores, demand, replicas, controllers.size());
 
   CorePlan plan{.housekeeping = {division.housekeeping.begin(), division.housekeeping.end()}};
+  plan.roaming.assign(division.replicas.begin(), division.replicas.end());
   if (cores.size() >= fewest_cores_to_divide) {
-    const auto relief = division.housekeeping.last(division.housekeeping.size() / 2);
-    plan.relief.assign(relief.begin(), relief.end());
+    const auto spare = division.housekeeping.last(division.housekeeping.size() / 2);
+    plan.roaming.insert(plan.roaming.begin(), spare.begin(), spare.end());
   }
   for (std::size_t turn = 0; const auto& [phase, address] : stations) {
     plan.core_of[address] = division.turbines[turn++ % division.turbines.size()];
   }
-  if (!lanes.empty()) place_lanes(plan, schedule, lanes, division);
+  std::vector<Instance> instances = nodes;
+  std::erase_if(instances, [](Instance each) { return !each.node.is_replica(); });
+  if (!instances.empty()) place_controllers(plan, schedule, instances, division.replicas);
   return plan;
 }
 

@@ -1,10 +1,9 @@
-// Which core each lane and each station is pinned to, and which core a lane falls back to.
+// The home core of each controller and each station.
 //
-// A stalled core should look to a unit like one failed replica. So lanes that share a core have as
-// few units in common as possible, and stations get cores of their own, over which those of one
-// phase are spread. A fifth of the cores or more, and any that a small array does not need, are
-// housekeeping cores, for disks, gateways and records. On a machine too small for all this, every
-// core is shared.
+// A stalled core should look to a unit like one failed replica. So a group's controllers have
+// different homes, and stations get cores of their own, over which those of one phase are spread.
+// A fifth of the cores or more, and any that a small array does not need, are housekeeping cores,
+// for disks, gateways and records. On a machine too small for all this, every core is shared.
 #pragma once
 
 #include <map>
@@ -15,20 +14,12 @@
 
 namespace tidal {
 
-// Lanes and stations are known by their addresses.
 struct CorePlan {
   std::map<Address, os::Core> core_of;
-  std::map<Address, os::Core> fallback_of;  // of each lane for which a second core is available
   std::vector<os::Core> housekeeping;
-  std::vector<os::Core> relief;  // half of those, which may each take in a lane for a while
-};
-
-// A replica moved to its fallback core, or back.
-struct CoreMove {
-  TrueTime at;  // the move had taken effect by this time
-  Instance node;
-  os::Core from = 0;
-  os::Core to = 0;
+  // Among these the kernel places a controller that is late (os/cycle_thread.hpp). They are all but
+  // the stations' cores and the first half of the housekeeping ones.
+  std::vector<os::Core> roaming;
 };
 
 // `nodes` are all that may run on this machine.

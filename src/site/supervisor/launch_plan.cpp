@@ -217,25 +217,6 @@ std::vector<Hash> first_laws_of(const ProcessSpec& spec, const LaunchPlan& launc
   return laws;
 }
 
-os::LanesArgs lanes_args(const ProcessSpec& spec, const LaunchPlan& launch,
-                         const std::function<NodeResources(Instance)>& resources_of) {
-  os::LanesArgs args{launch.schedule.config.timing};
-  for (const Instance replica : spec.carried) {
-    const NodeResources resources = resources_of(replica);
-    const auto address = os::PortAddress::of(replica, launch.schedule);
-    auto lane = std::ranges::find(args.lanes, address.first,
-                                  [](const os::LaneArgs& each) { return each.address.first; });
-    if (lane == args.lanes.end()) {
-      lane = args.lanes.insert(lane, {address, resources.core, resources.lane_status});
-    }
-    std::vector<Peer> peers = peers_of(replica, launch.schedule, launch.keyring);
-    std::ranges::transform(peers, peers.begin(), with_envelope_keys);
-    lane->replicas.push_back({replica.node, resources.mailbox, std::move(peers),
-                              launch.schedule.units[replica.node.unit].group.size});
-  }
-  return args;
-}
-
 }  // namespace
 
 void require_in_config(const Share& share, const ArrayConfig& config) {
@@ -281,14 +262,6 @@ ProcessSpec controller_spec(Instance controller, const LaunchPlan& launch) {
           .units = {units.begin(), units.end()}};
 }
 
-ProcessSpec lanes_spec(const std::vector<Instance>& replicas_of_host, const LaunchPlan& launch) {
-  const HostId host = replicas_of_host.front().host;
-  return {.nodes = {lanes_of_host(host)},
-          .title = fmt::format("{} host {}", os::lanes_title, host),
-          .program = launch.programs / "tidal-controller",
-          .carried = replicas_of_host};
-}
-
 ProcessSpec plant_spec(TurbineId turbine, const LaunchPlan& launch) {
   const std::uint16_t plant = launch.schedule.units[turbine].plant;
   std::vector<ProcessSpec> specs;
@@ -313,15 +286,11 @@ std::optional<std::filesystem::path> renumbered_folder_of(const ProcessSpec& gat
   return std::nullopt;
 }
 
-void prepare(const ProcessSpec& spec, const Schedule& schedule,
-             const std::set<Address>& own_lanes) {
+void prepare(const ProcessSpec& spec, const Schedule& schedule) {
   if (::access(spec.program.c_str(), X_OK) != 0) {
     os::fail_to("run " + spec.program.string(), "build all of Tidal with `make`");
   }
-  for (const Instance node : spec.nodes) {
-    const auto address = os::PortAddress::of(node, schedule);
-    if (!own_lanes.contains(address.first)) os::require_free(address);
-  }
+  for (const Instance node : spec.nodes) os::require_free(os::PortAddress::of(node, schedule));
   if (const NodeId node = spec.first(); node.is_gateway()) {
     const GatewayConfig& gateway = schedule.config.gateways[node.unit];
     require_free_if_present(gateway.http_address, gateway.http_port);
@@ -374,10 +343,8 @@ void publish_args(os::SharedArgs& shared_args, const ProcessSpec& spec, const La
   if (const Instance self = spec.nodes.front(); self.node.is_replica()) {
     os::pack(
         os::ControllerArgs{node_args(self), spec.data_folder, spec.disk_turn, launch.site_id,
-                           resources_of(self).mailbox, launch.laws, first_laws_of(spec, launch)},
+                           resources_of(self).status, resources_of(self).cores, launch.laws, first_laws_of(spec, launch)},
         bytes);
-  } else if (is_lanes(self)) {
-    os::pack(lanes_args(spec, launch, resources_of), bytes);
   } else if (self.node.is_gateway()) {
     Keyring keys;
     std::ranges::copy_if(

@@ -61,11 +61,6 @@ struct LaunchPlan {
   Sync sync = Sync::on;
 };
 
-// A host's communication controller is no node, and sends no frame of its own. This only names its
-// process.
-constexpr Instance lanes_of_host(HostId host) { return {{host, monitor_node_index + 1}, host}; }
-constexpr bool is_lanes(Instance process) { return process == lanes_of_host(process.host); }
-
 struct ProcessSpec {
   std::vector<Instance> nodes;  // one controller, one gateway, or a plant's stations
   std::string title;            // unique
@@ -74,7 +69,6 @@ struct ProcessSpec {
   std::uint8_t disk_turn = 0;
   std::size_t first_count = 0;      // of a plant: see PlantArgs
   std::uint32_t site_id = 0;        // of a gateway or a plant
-  std::vector<Instance> carried{};  // the controllers behind a communication controller
   std::vector<TurbineId> units{};   // in service, of all its nodes
 
   [[nodiscard]] NodeId first() const { return nodes.front().node; }
@@ -83,13 +77,11 @@ struct ProcessSpec {
 // Throws InputError if the share names a part twice, or one that the config lacks.
 void require_in_config(const Share& share, const ArrayConfig& config);
 
-// All processes except the replicas on spares, which the spares' monitors choose, and the
-// communication controllers, which follow the replicas. Throws InputError
+// All processes except the replicas on spares, which the spares' monitors choose. Throws InputError
 // if the share names a part that the config lacks.
 std::vector<ProcessSpec> planned_processes(const LaunchPlan& launch);
 
 ProcessSpec controller_spec(Instance controller, const LaunchPlan& launch);
-ProcessSpec lanes_spec(const std::vector<Instance>& replicas_of_host, const LaunchPlan& launch);
 ProcessSpec plant_spec(TurbineId turbine, const LaunchPlan& launch);  // of the one that runs it
 
 // A gateway's folder is named by its number, which changes when the config loses or gains an
@@ -100,9 +92,7 @@ std::optional<std::filesystem::path> renumbered_folder_of(const ProcessSpec& gat
 
 // Creates the process's data folder, and throws InputError for anything that would keep it from
 // starting. So the user reads one message, not one from each of a thousand children.
-// `own_lanes` are the ports that this supervisor may already be listening on.
-void prepare(const ProcessSpec& spec, const Schedule& schedule,
-             const std::set<Address>& own_lanes = {});
+void prepare(const ProcessSpec& spec, const Schedule& schedule);
 
 // Throws InputError if any controller's folder on the machine was saved with other groups than the
 // config makes. The new groups' folders have other names, and would pass for empty disks.
@@ -115,8 +105,8 @@ inline constexpr const char* released_folder_name = "released";
 struct NodeResources {
   os::MemoryWindow records;
   os::Core core = 0;
-  os::MemoryWindow mailbox{};      // of a replica
-  os::MemoryWindow lane_status{};  // of its lane
+  os::MemoryWindow status{};      // of a controller
+  std::vector<os::Core> cores{};  // over which it may roam
 };
 
 // `origin` is the hardware time from which all oscillators count.

@@ -75,13 +75,14 @@ void SpareMonitorThread::restart() {
 
 void SpareMonitorThread::poll_once() {
   if (!apply_requests(os::machine_time(os::true_now()))) return;
-  port_.read(inboxes_, datagrams_per_poll, [this](const UnpackedFrame& frame, TrueTime at) {
-    monitor_->receive(frame.bytes, os::machine_time(at) - frame.waited);
-  });
+  port_.read(inboxes_, datagrams_per_poll,
+             [this](const os::ReceivedDatagram& datagram, NetworkIndex network) {
+               monitor_->receive(datagram.bytes, os::machine_time(datagram.at), network);
+               return true;  // its reads are bounded, whatever they bring
+             });
   while (const auto frame = monitor_->transmit(os::machine_time(os::true_now()))) {
-    port_.put(self_, *frame, os::true_now());
+    port_.send(self_, *frame);
   }
-  port_.flush();
   if (os::machine_time(os::true_now()) < next_advance_) return;
   next_advance_ = monitor_->advance(os::machine_time(os::true_now()));
   examine_if_idle();
@@ -114,7 +115,6 @@ bool SpareMonitorThread::apply_requests(LocalTime now) {
   if (!std::exchange(has_new_config_, false) && !must_start) return true;
   const MonitorNodeConfig node_config = node_config_;
   lock.unlock();
-  port_.links().relink(self_, node_config.peers);
   if (must_start) {
     monitor_.emplace(node_config, os::random_incarnation(), setup_.replicas_on_disk(), now,
                      os::these_formats());

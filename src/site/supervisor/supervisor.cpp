@@ -8,12 +8,13 @@
 #include <csignal>
 
 #include "core/schedule/array_config.hpp"
+#include "core/schedule/precedence.hpp"
 #include "law/library_server.hpp"
 #include "os/clocks.hpp"
 #include "os/hardware_clock.hpp"
 #include "os/store.hpp"
+#include "site/supervisor/controller_watch.hpp"
 #include "site/supervisor/data_folder.hpp"
-#include "site/supervisor/lane_keeper.hpp"
 #include "site/supervisor/process_table.hpp"
 #include "site/supervisor/recorder.hpp"
 
@@ -134,12 +135,12 @@ std::function<void()> migration_of(const ProcessSpec& spec, const LaunchPlan& la
 
 // What crashed one replica may well crash the next, and those on the other two hosts. So the unit
 // is not tried again by itself, since each try would cost its whole group a controller.
-std::function<void(bool)> containment_of(const ProcessSpec& spec, os::Mailbox& mailbox) {
-  mailbox.units_left_out = 0;
-  return [&mailbox, title = spec.title, first = spec.first().unit](bool is_own_fault) {
-    const std::uint64_t running = mailbox.running_unit.exchange(0);
+std::function<void(bool)> containment_of(const ProcessSpec& spec, os::ControllerStatus& status) {
+  status.units_left_out = 0;
+  return [&status, title = spec.title, first = spec.first().unit](bool is_own_fault) {
+    const std::uint64_t running = status.running_unit.exchange(0);
     if (!is_own_fault || !std::has_single_bit(running)) return;
-    mailbox.units_left_out |= running;
+    status.units_left_out |= running;
     os::warn(
         fmt::format("{} failed while it served turbine {}, and goes on without that turbine until "
                     "this machine's service is restarted",
@@ -162,34 +163,16 @@ struct Supervisor::SupervisorState {
         ordinary_cores(pinned ? cores.housekeeping : os::allowed_cores()),
         recorder(launch.share.nodes(launch.schedule), launch.run, writer_name(launch.share),
                  launch.records_cap_bytes, ordinary_cores, if_unwritable(launch.share)),
-        lanes(ordinary_cores, cores.relief, launch.schedule.config.timing, launch.lab != nullptr,
+        watch(ordinary_cores, pinned ? cores.roaming.size() : ordinary_cores.size(),
               [this](Instance hung) {
                 if (const auto process = table.find(hung)) process->child->kill_as_hung();
               }) {
     if (launch.lab != nullptr) recorder.await_service();
     const std::scoped_lock lock{changing};
     note_addresses();
-    run_lanes(specs);
     for (const ProcessSpec& spec : specs) run(spec);
     has_started = true;
     for (const HostId spare : spares_of(launch)) run_monitor(spare);
-  }
-
-  // Starts or updates the communication controllers of the hosts of these replicas, and returns
-  // their titles. `specs` must have all the replicas of each such host.
-  std::set<std::string> run_lanes(const std::vector<ProcessSpec>& specs) {
-    std::map<HostId, std::vector<Instance>> by_host;
-    for (const ProcessSpec& spec : specs) {
-      const Instance first = spec.nodes.front();
-      if (first.node.is_replica()) by_host[first.host].push_back(first);
-    }
-    std::set<std::string> titles;
-    for (const auto& [host, replicas] : by_host) {
-      const ProcessSpec spec = lanes_spec(replicas, launch);
-      run(spec);
-      titles.insert(spec.title);
-    }
-    return titles;
   }
 
   void note_addresses() {
@@ -203,6 +186,7 @@ struct Supervisor::SupervisorState {
     std::shared_ptr<ChildProcess> process = table.find(spec);
     if (!process) process = std::make_shared<ChildProcess>(spec);
     process->spec = spec;
+    if (spec.first().is_replica()) watch.watch(planned_use_of(spec));
     if (!process->maps.are_sound) process->maps = maps_of(spec, launch);
     publish_args(process->shared_args, spec, launch, origin,
                  std::bind_front(&SupervisorState::resources_of, this), process->maps.files);
@@ -216,18 +200,17 @@ struct Supervisor::SupervisorState {
     if (spec.first().is_turbine()) options.retained = process->retained.emplace().descriptor();
     ChildMonitor::RelaunchRules rules{launch.restart_dead, has_started, migration_of(spec, launch)};
     const Instance first = spec.nodes.front();
-    if (first.node.is_replica() || is_lanes(first)) {
-      options.lanes = lanes.descriptor();
-      rules.shared_pid = &lanes.pid_of(first);
-    }
     if (first.node.is_replica()) {
+      ControllerWatch::Slot& slot = watch.slot_of(first);
+      options.statuses = watch.descriptor();
+      rules.shared_pid = &slot.process;
       options.libraries = library_server_of(first.host).socket();
-      rules.after_each_end = containment_of(spec, lanes.mailbox_at(resources_of(first).mailbox));
+      rules.after_each_end = containment_of(spec, *slot.status);
     }
     process->child.emplace(std::move(options), ordinary_cores, std::move(rules),
-                           is_lanes(first) ? lanes_start_limiter : start_limiter);
+                           start_limiter);
     table.insert(process);
-    if (launch.lab == nullptr || is_lanes(first)) return;
+    if (launch.lab == nullptr) return;
     if (const int number = launch.lab->controls(spec.nodes.front()).held_by) {
       process->child->signal(number);
     }
@@ -265,7 +248,7 @@ struct Supervisor::SupervisorState {
   }
 
   NodeResources resources_of(Instance self) {
-    // A replica that a later stage brings back to this host may be in another lane.
+    // A replica that a later stage brings back to this host may have another port.
     const Address address = launch.schedule.address_of(self);
     const std::pair key{self, address};
     if (const auto known = resources.find(key); known != resources.end()) return known->second;
@@ -273,8 +256,15 @@ struct Supervisor::SupervisorState {
     const std::size_t units = launch.schedule.units[self.node.unit].group.size;
     const os::MemoryWindow records = recorder.add_ring(units);
     if (self.node.is_turbine()) return resources[key] = {records, cores.core_of.at(address)};
-    const auto [mailbox, lane_status] = lanes.add(self, units, address, cores);
-    return resources[key] = {records, cores.core_of.at(address), mailbox, lane_status};
+    return resources[key] = {records, cores.core_of.at(address), watch.slot_of(self).window,
+                             cores.roaming};
+  }
+
+  [[nodiscard]] CpuUse planned_use_of(const ProcessSpec& controller) const {
+    static_assert(os::controller_priority - os::lowest_controller_priority + 1 == precedence_levels);
+    const Instance self = controller.nodes.front();
+    return {self, controller.units.size(), cores.core_of.at(launch.schedule.address_of(self)),
+            os::controller_priority - precedence_of(launch.schedule, self.node.unit)};
   }
 
   void run_monitor(HostId spare) {
@@ -305,8 +295,7 @@ struct Supervisor::SupervisorState {
     return replicas;
   }
 
-  // Ends processes before starting any, because a spare's lanes have room for one controller of
-  // each group.
+  // Ends processes before starting any, because a spare has one port for each group.
   void run_replicas(HostId spare, const std::set<NodeId>& replicas) {
     const std::scoped_lock lock{changing};
     if (!launch.schedule.is_spare(spare)) return;
@@ -322,9 +311,6 @@ struct Supervisor::SupervisorState {
       if (!has_units(replica, launch.schedule)) continue;
       specs.push_back(controller_spec({replica, spare}, launch));
     }
-    if (run_lanes(specs).empty()) {
-      end_where([&](const ProcessSpec& spec) { return spec.nodes.front().host == spare; });
-    }
     for (const ProcessSpec& spec : specs) {
       if (table.find(spec)) continue;
       take_back(spec.data_folder);
@@ -336,7 +322,7 @@ struct Supervisor::SupervisorState {
 
   void require_ready(const std::vector<ProcessSpec>& specs, const LaunchPlan& next) const {
     for (const ProcessSpec& spec : specs) {
-      if (!table.find(spec)) prepare(spec, next.schedule, lanes.addresses());
+      if (!table.find(spec)) prepare(spec, next.schedule);
       for (const TurbineId turbine : to_map_anew(spec, next)) {
         const TurbineType& type = next.schedule.config.types.of(turbine);
         read_fitting_map(next.config_folder, turbine, type.ratings, type.signals);
@@ -363,13 +349,11 @@ struct Supervisor::SupervisorState {
   void change_to(LaunchPlan next, std::vector<ProcessSpec> specs) {
     prepare_for_types(specs, next);
     CorePlan more = cores_for(next);
-    std::erase_if(more.fallback_of, [&](auto each) { return cores.core_of.contains(each.first); });
     {
       const std::scoped_lock lock{reading};
       launch = std::move(next);
       note_addresses();
       cores.core_of.merge(more.core_of);
-      cores.fallback_of.merge(more.fallback_of);
     }
     for (const auto& kept :
          table.where([&](const ProcessSpec& spec) { return stays(spec, launch); })) {
@@ -377,7 +361,7 @@ struct Supervisor::SupervisorState {
     }
     std::stable_partition(specs.begin(), specs.end(),
                           [](const ProcessSpec& spec) { return spec.first().is_replica(); });
-    std::set<std::string> titles = run_lanes(specs);
+    std::set<std::string> titles;
     for (const ProcessSpec& spec : specs) {
       run(spec);
       titles.insert(spec.title);
@@ -393,14 +377,6 @@ struct Supervisor::SupervisorState {
     table.end(table.where(chosen));
   }
 
-  std::optional<os::Core> pinned_to(const std::map<Address, os::Core>& choice,
-                                    Instance node) const {
-    const std::scoped_lock lock{reading};
-    const auto address = addresses.find(node);
-    const auto found = address != addresses.end() ? choice.find(address->second) : choice.end();
-    return pinned && found != choice.end() ? std::optional{found->second} : std::nullopt;
-  }
-
   std::mutex changing;         // held for as long as the set of processes is changed
   mutable std::mutex reading;  // writing `launch`, `cores` or `addresses` takes both mutexes
   bool has_started = false;
@@ -412,11 +388,10 @@ struct Supervisor::SupervisorState {
   std::map<Instance, Address> addresses;  // of all that any plan so far has put here
   const std::vector<os::Core> ordinary_cores;
   Recorder recorder;
-  LaneKeeper lanes;
+  ControllerWatch watch;
   std::map<std::pair<Instance, Address>, NodeResources> resources;
   std::map<HostId, law::LibraryServer> library_servers;
   StartRateLimiter start_limiter;
-  StartRateLimiter lanes_start_limiter;  // so that they never queue behind their replicas
   ProcessTable table;  // destroyed first, because its monitors use the other members
 };
 
@@ -437,8 +412,7 @@ bool Supervisor::stop() {
   const Processes gateways =
       state_->table.where([](const ProcessSpec& spec) { return spec.first().is_gateway(); });
   state_->end_where([](const ProcessSpec& spec) { return spec.first().is_turbine(); });
-  state_->lanes.finish();
-  state_->end_where([](const ProcessSpec& spec) { return spec.carried.empty(); });
+  state_->watch.finish();
   state_->end_where([](const ProcessSpec&) { return true; });
   state_->recorder.finish();
   return std::ranges::none_of(
@@ -507,22 +481,20 @@ std::filesystem::path Supervisor::store_file(Instance node) const {
 }
 
 std::optional<os::Core> Supervisor::core_of(Instance node) const {
-  return state_->pinned_to(state_->cores.core_of, node);
+  const std::scoped_lock lock{state_->reading};
+  const auto address = state_->addresses.find(node);
+  if (!state_->pinned || address == state_->addresses.end()) return std::nullopt;
+  const auto found = state_->cores.core_of.find(address->second);
+  return found != state_->cores.core_of.end() ? std::optional{found->second} : std::nullopt;
 }
 
-std::vector<os::Core> Supervisor::relief_cores() const {
-  return state_->pinned ? state_->cores.relief : std::vector<os::Core>{};
-}
-
-std::optional<os::Core> Supervisor::fallback_of(Instance node) const {
-  return state_->pinned_to(state_->cores.fallback_of, node);
+std::vector<os::Core> Supervisor::roaming_cores() const {
+  return state_->pinned ? state_->cores.roaming : std::vector<os::Core>{};
 }
 
 std::vector<os::Core> Supervisor::housekeeping_cores() const {
   return state_->pinned ? state_->cores.housekeeping : std::vector<os::Core>{};
 }
-
-const std::deque<CoreMove>& Supervisor::moves() const { return state_->lanes.moves(); }
 
 std::optional<TrueTime> Supervisor::all_commanded_at() const {
   return state_->recorder.all_commanded_at();

@@ -1,18 +1,16 @@
 // Runs a share of an array as real processes, and collects their records.
 //
 // A host runs the replicas that the plan gives it, and during a stage also those that it had
-// before. A spare runs a monitor, and the replicas that the monitor asks for. Each
-// host with any replica also runs a communication controller.
+// before. A spare runs a monitor, and the replicas that the monitor asks for.
 //
 // A process is identified by any node that it runs: a controller, a gateway, or a station of a
-// plant. For a communication controller there is `lanes_of_host`. Children die with the supervisor,
+// plant. Children die with the supervisor,
 // however it ends. All methods are thread-safe.
 #pragma once
 
 #include <sys/types.h>
 
 #include <condition_variable>
-#include <deque>
 #include <memory>
 #include <mutex>
 #include <span>
@@ -62,13 +60,9 @@ class Supervisor {
   [[nodiscard]] std::filesystem::path store_file(Instance node) const;
 
   // These are empty without the right to real-time priority, because nothing is pinned then.
-  [[nodiscard]] std::optional<os::Core> core_of(Instance node) const;  // of a replica or a turbine
-  [[nodiscard]] std::optional<os::Core> fallback_of(Instance node) const;
-  [[nodiscard]] std::vector<os::Core> relief_cores() const;
+  [[nodiscard]] std::optional<os::Core> core_of(Instance node) const;  // its home
+  [[nodiscard]] std::vector<os::Core> roaming_cores() const;  // of controllers that are late
   [[nodiscard]] std::vector<os::Core> housekeeping_cores() const;  // for everything else
-
-  // The LaneGuardian's moves, in order. Only for a drill, and only after `stop`.
-  [[nodiscard]] const std::deque<CoreMove>& moves() const;
 
   // When the last of the initial turbines accepted its first command, or started in a latched stop.
   [[nodiscard]] std::optional<TrueTime> all_commanded_at() const;

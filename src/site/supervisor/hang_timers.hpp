@@ -1,18 +1,14 @@
-// Kills a replica or a communication controller that has hung, so that it is started again. It also
-// says in the log when a lane is running out of CPU.
+// Tell when a process has hung, and when a lack of CPU is worth a warning. ControllerWatch polls
+// them.
 #pragma once
 
-#include <condition_variable>
-#include <functional>
-#include <map>
-#include <mutex>
-#include <optional>
-#include <string>
-#include <thread>
-#include <vector>
+#include <sys/types.h>
 
-#include "os/lane.hpp"
-#include "site/supervisor/lane_guardian.hpp"
+#include <cstdint>
+#include <functional>
+#include <optional>
+
+#include "core/base/time.hpp"
 
 namespace tidal {
 
@@ -64,62 +60,14 @@ class StartTimer {
   bool has_rung_ = false;
 };
 
-// A lane that has been paused reports the pause as work, in its next measurement. So only a load
-// that lasts through several measurements is worth a warning.
+// Only a load that lasts through several measurements is worth a warning.
 class LoadWarningTimer {
  public:
-  bool is_due(std::uint64_t turns, int busy_percent);
+  bool is_due(int busy_percent);
 
  private:
-  std::uint64_t turns_ = 0;
   int busy_polls_ = 0;
   int polls_until_next_ = 0;
-};
-
-class HangWatch {
- public:
-  // `kill` is called on the watch's own thread.
-  HangWatch(std::vector<os::Core> cores, std::function<void(Instance)> kill);
-
-  void watch_lane(Instance controller, Address lane, const os::LaneStatus& status,
-                  const SharedPid& process);
-  void watch_replica(Instance replica, const os::Mailbox& mailbox, const SharedPid& process);
-
-  void finish() { thread_ = {}; }
-
- private:
-  struct TimedLane {
-    Address address;
-    const os::LaneStatus* status = nullptr;
-    HangTimer timer{};
-    LoadWarningTimer warning{};
-  };
-
-  struct TimedReplica {
-    Instance replica;
-    const os::Mailbox* mailbox = nullptr;
-    const SharedPid* process = nullptr;
-    StartTimer start{};
-    HangTimer timer{};
-  };
-
-  struct TimedController {
-    const SharedPid* process = nullptr;
-    StartTimer start{};
-    std::vector<TimedLane> lanes;
-  };
-
-  void poll();
-  static bool has_hung(TimedController& controller);
-  static bool has_hung(TimedReplica& replica);
-  static void warn_if_short_of_cpu(HostId host, TimedLane& lane);
-
-  std::function<void(Instance)> kill_;
-  std::mutex mutex_;  // guards the two lists
-  std::map<Instance, TimedController> controllers_;
-  std::vector<TimedReplica> replicas_;
-  std::condition_variable_any stopped_;
-  std::jthread thread_;
 };
 
 }  // namespace tidal
