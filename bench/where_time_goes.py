@@ -11,7 +11,7 @@ from collections import defaultdict
 from pathlib import Path
 
 BUILD = Path(__file__).resolve().parent.parent / "build"
-KINDS = {"lanes of host": "lanes", " seat ": "replicas", " plant ": "plants",
+KINDS = {" seat ": "replicas", " plant ": "plants",
          " gateway ": "gateways", "tidal-law-host": "libraries", " drill ": "drill"}
 FIGURES = ("unserved_per_million", "latched_stops", "steal_s", "controller_cores",
            "bytes_per_turbine_cycle", "datagrams_per_turbine_cycle", "setpoint_ack_ms_p99",

@@ -1,5 +1,5 @@
 // The skeleton measures the least that an array can cost on a machine. It has Tidal's processes,
-// cores, priorities, wakes, packing and twelve frames a turbine-cycle, but no protocol, key, clock,
+// cores, priorities, wakes and twelve frames a turbine-cycle, but no protocol, key, clock,
 // law or record.
 
 #include <fcntl.h>
@@ -24,7 +24,6 @@
 #include "misses.hpp"
 #include "os/clocks.hpp"
 #include "os/launch_args.hpp"
-#include "os/mailbox.hpp"
 #include "protocol.hpp"
 #include "site/machines.hpp"
 #include "site/supervisor/core_plan.hpp"
@@ -94,10 +93,9 @@ void BareStation::begin(Cycle cycle, os::Inbox& inbox) {
   for (const auto& [id, turbine] : turbines_) {
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
       const BareFrame sample{cycle, NodeId::turbine(id), {id, index}};
-      port_.put(schedule_.address_of(sample.to), sample.bytes());
+      port_.send(schedule_.address_of(sample.to), sample);
     }
   }
-  port_.flush();
 }
 
 // The body of one plant thread. Returns once the votes of all cycles before `end` are in.
@@ -119,10 +117,10 @@ std::filesystem::path replica_program() {
   return std::filesystem::read_symlink("/proc/self/exe").concat("-replica");
 }
 
-// A replica or a lane in a process of its own, which ends with this object or with this program.
+// A replica in a process of its own, which ends with this object or with this program.
 class BareController {
  public:
-  BareController(const BareArgs& args, const os::Descriptor& mailboxes) {
+  explicit BareController(const BareArgs& args) {
     std::vector<std::byte> bytes;
     os::pack(args, bytes);
     os::SharedArgs shared_args{0};
@@ -130,8 +128,7 @@ class BareController {
     const os::Descriptor program{::open(replica_program().c_str(), O_RDONLY | O_CLOEXEC)};
     const auto started = os::spawn({.program = replica_program(),
                                     .executable = program.number(),
-                                    .args = shared_args.descriptor(),
-                                    .lanes = mailboxes.number()});
+                                    .args = shared_args.descriptor()});
     if (!started) os::fail_to("start a controller", os::raise_limits);
     process_ = *started;
     ::clock_getcpuclockid(process_, &cpu_clock_);
@@ -157,23 +154,13 @@ class BareController {
 
 void start_controllers(std::deque<BareController>& controllers, const Schedule& schedule,
                        const std::vector<Instance>& nodes, const CorePlan& cores) {
-  const os::Descriptor mailboxes = os::create_memory(nodes.size() * sizeof(os::Mailbox), "lanes");
-  std::map<Address, std::vector<BareReplicaArgs>> lanes;
   for (const Instance each : nodes) {
     if (!each.node.is_replica()) continue;
-    BareReplicaArgs replica{each.node,
-                            {controllers.size() * sizeof(os::Mailbox), sizeof(os::Mailbox)}};
+    BareArgs args{each.node, {}, schedule.config.timing, cores.core_of.at(schedule.address_of(each))};
     for (ReplicaIndex index = 0; index <= turbine_node_index; ++index) {
-      replica.unit.at(index) = schedule.address_of(NodeId{each.node.unit, index});
+      args.unit.at(index) = schedule.address_of(NodeId{each.node.unit, index});
     }
-    const Address lane = schedule.address_of(each);
-    lanes[lane].push_back(replica);
-    controllers.emplace_back(
-        BareArgs{schedule.config.timing, cores.core_of.at(lane), false, {replica}}, mailboxes);
-  }
-  for (const auto& [lane, replicas] : lanes) {
-    controllers.emplace_back(
-        BareArgs{schedule.config.timing, cores.core_of.at(lane), true, replicas}, mailboxes);
+    controllers.emplace_back(args);
   }
 }
 

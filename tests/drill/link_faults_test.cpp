@@ -5,9 +5,9 @@
 
 #include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
+#include "core/wire/header.hpp"
 #include "lab/drill/link_faults.hpp"
 #include "lab/drill/threads.hpp"
-#include "link/linked_pair.hpp"
 #include "os/clocks.hpp"
 #include "os/port.hpp"
 #include "site/machines.hpp"
@@ -34,12 +34,7 @@ class LinkFaultsTest : public testing::Test {
     return lab_.route(schedule_.planned(from), schedule_.planned(to));
   }
 
-  void SetUp() override { pair_.link(near, near_.links()); }
-
-  void send() {
-    near_.put(near, frame_, os::true_now());
-    near_.flush();
-  }
+  void send() { near_.send(near, frame_); }
 
   // When each of the next `count` copies of the frame arrived; fewer if they never do.
   std::vector<TrueTime> arrivals(std::size_t count) {
@@ -47,8 +42,7 @@ class LinkFaultsTest : public testing::Test {
     for (const TrueTime end = os::true_now() + 10s; times.size() < count && os::true_now() < end;) {
       far_.await(std::min(end, delayed_.next_due()));
       for (const os::ReceivedDatagram& arrival : delayed_.receive(far_, inbox_)) {
-        const auto packed = EnvelopeReader{arrival.bytes}.next();
-        if (packed && std::ranges::equal(packed->bytes, frame_.bytes)) times.push_back(arrival.at);
+        if (std::ranges::equal(arrival.bytes, frame_.bytes)) times.push_back(arrival.at);
       }
     }
     return times;
@@ -63,8 +57,8 @@ class LinkFaultsTest : public testing::Test {
   os::DelayQueue delayed_{4096};
   WorkerPool pool_{{}};
   os::Inbox inbox_;
-  LinkedPair pair_{schedule_, near, far};
-  Datagram frame_ = pair_.frame();
+  Encoded<Header> header_{{.from = near, .to = far}};
+  Datagram frame_{far, schedule_.address_of(far), header_.bytes()};
 };
 
 TEST_F(LinkFaultsTest, ACutIsMadeAtTheSenderAndLeavesOtherLinksAlone) {

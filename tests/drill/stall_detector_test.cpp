@@ -12,27 +12,24 @@ using Spans = std::vector<TimeSpan>;
 
 TimeSpan span(Duration from, Duration until) { return {TrueTime{from}, TrueTime{until}}; }
 
-Spans parts_during(Duration from, Duration until, bool at_home = true) {
-  return stalls_during({span(10ms, 20ms), span(30ms, 40ms)}, span(from, until), at_home, 2ms);
+Spans stalls_that_delayed(Duration due, Duration done) {
+  const Spans stalls{span(10ms, 20ms), span(40ms, 50ms)};
+  const auto found = spans_that_delayed(stalls, {.due = TrueTime{due}, .done = TrueTime{done}}, 10ms);
+  return {found.begin(), found.end()};
 }
 
-TEST(StallDetector, ANodeThatStaysIsChargedEveryStallInFull) {
-  EXPECT_EQ(parts_during(0ms, 50ms), (Spans{span(10ms, 20ms), span(30ms, 40ms)}));
+TEST(StallDetector, AControllerIsChargedEachStallThatItWaitedThrough) {
+  EXPECT_EQ(stalls_that_delayed(12ms, 21ms), Spans{span(10ms, 20ms)});
+  EXPECT_EQ(stalls_that_delayed(0ms, 60ms), (Spans{span(10ms, 20ms), span(40ms, 50ms)}));
 }
 
-TEST(StallDetector, ANodeThatLeavesHasNoExcuseFromThenOn) {
-  EXPECT_EQ(parts_during(0ms, 11ms), Spans{span(10ms, 11ms)});
-  EXPECT_EQ(parts_during(20ms, 30ms), Spans{});
+TEST(StallDetector, AControllerThatWaitedBehindAStallsBacklogIsChargedThatStall) {
+  EXPECT_EQ(stalls_that_delayed(21ms, 24ms), Spans{span(10ms, 20ms)});
 }
 
-TEST(StallDetector, ANodeThatArrivesInAStallIsChargedOnlyIfTheRestWouldCountAsOne) {
-  EXPECT_EQ(parts_during(38ms, 50ms), Spans{span(38ms, 40ms)});
-  EXPECT_EQ(parts_during(39ms, 50ms), Spans{});
-}
-
-TEST(StallDetector, ANodeThatLeavesAStalledFallbackCoreIsChargedOnlyIfItWasHeldThere) {
-  EXPECT_EQ(parts_during(0ms, 11ms, false), Spans{});
-  EXPECT_EQ(parts_during(0ms, 12ms, false), Spans{span(10ms, 12ms)});
+TEST(StallDetector, AControllerThatWasLateBeforeAStallOrACycleAfterItHasNoExcuse) {
+  EXPECT_EQ(stalls_that_delayed(5ms, 10ms), Spans{});
+  EXPECT_EQ(stalls_that_delayed(30ms, 40ms), Spans{});
 }
 
 TEST(StallDetector, AddsUpPiecesTooShortToBeStallsButNotJitter) {

@@ -1,48 +1,47 @@
 #include <gtest/gtest.h>
 
-#include <memory>
-
-#include "os/mailbox.hpp"
+#include "os/shell/held_frames.hpp"
 
 namespace tidal::os {
 namespace {
 
 class AnAnswerThatWaitsForASave : public testing::Test {
  public:
-  AnAnswerThatWaitsForASave() { replica.post({.bytes = frame, .after_save = true}, TrueTime{}); }
-
-  int frames_released(bool expects_more) {
-    EXPECT_EQ(lane.take_released(), expects_more);
-    int frames = 0;
-    while (const auto released = lane.next_frame(TrueTime{})) {
-      EXPECT_TRUE(std::ranges::equal(released->datagram.bytes, frame));
-      ++frames;
-    }
-    return frames;
+  void hold(int number, std::size_t size = 3) {
+    const std::vector<std::byte> frame(size, static_cast<std::byte>(number));
+    held.hold({.bytes = frame, .after_save = true});
   }
 
-  std::array<std::byte, 3> frame{std::byte{1}, std::byte{2}, std::byte{3}};
-  std::unique_ptr<Mailbox> mailbox = std::make_unique<Mailbox>();
-  ReplicaEnd replica{*mailbox};
-  LaneEnd lane{*mailbox};
+  std::vector<int> sent_after_save(bool is_synced) {
+    std::vector<int> numbers;
+    held.finish_save(is_synced, [&](const Datagram& frame) {
+      numbers.push_back(static_cast<int>(frame.bytes.back()));
+    });
+    return numbers;
+  }
+
+  HeldFrames held;
 };
 
-TEST_F(AnAnswerThatWaitsForASave, LeavesOnceWhenTheSaveIsSyncedAndNeedsNoWake) {
-  replica.answer({});
-  EXPECT_TRUE(lane.take_answer());
-  EXPECT_FALSE(lane.next_frame(TrueTime{}));
-  EXPECT_EQ(frames_released(true), 0);
-
-  replica.finish_save(true);
-  EXPECT_EQ(frames_released(false), 1);
-  EXPECT_EQ(frames_released(false), 0);
+TEST_F(AnAnswerThatWaitsForASave, LeavesOnceAndInItsOrderWhenTheSaveIsSynced) {
+  hold(1);
+  hold(2);
+  EXPECT_EQ(sent_after_save(true), (std::vector{1, 2}));
+  EXPECT_TRUE(sent_after_save(true).empty());
 }
 
 TEST_F(AnAnswerThatWaitsForASave, NeverLeavesIfThatSaveFails) {
-  replica.finish_save(false);
-  EXPECT_EQ(frames_released(false), 0);
-  replica.finish_save(true);
-  EXPECT_EQ(frames_released(false), 0);
+  hold(1);
+  EXPECT_TRUE(sent_after_save(false).empty());
+  EXPECT_TRUE(sent_after_save(true).empty());
+}
+
+TEST_F(AnAnswerThatWaitsForASave, IsLostIfThereIsNoRoomAndHarmsNoEarlierOne) {
+  hold(1);
+  for (int more = 0; more < 1000; ++more) hold(2, limits::datagram_bytes);
+  const std::vector<int> sent = sent_after_save(true);
+  EXPECT_EQ(sent.front(), 1);
+  EXPECT_LT(sent.size(), 1000U);
 }
 
 }  // namespace

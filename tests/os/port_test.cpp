@@ -6,7 +6,7 @@
 
 #include <thread>
 
-#include "link/linked_pair.hpp"
+#include "core/wire/header.hpp"
 #include "os/clocks.hpp"
 #include "os/port.hpp"
 
@@ -15,6 +15,30 @@ namespace {
 
 constexpr Address any_port{INADDR_LOOPBACK, 0};
 constexpr std::array<std::byte, 3> payload{std::byte{1}, std::byte{2}, std::byte{3}};
+
+// It looks like a frame, and is told from others by the size of its body.
+std::vector<std::byte> frame_with(std::size_t body_bytes) {
+  return std::vector(header_and_tag_bytes + body_bytes, std::byte{frame_mark});
+}
+
+// Reads as a node would, to which only such frames are of use.
+struct Reader {
+  bool operator()(const ReceivedDatagram& datagram, NetworkIndex /*network*/) const {
+    const bool is_frame = datagram.bytes.front() == std::byte{frame_mark};
+    if (is_frame) body_sizes.push_back(datagram.bytes.size() - header_and_tag_bytes);
+    junk += is_frame ? 0 : 1;
+    return is_frame;
+  }
+
+  const Reader& read(Port& port) {
+    port.read_fresh(inboxes, *this);
+    return *this;
+  }
+
+  Inboxes inboxes;
+  mutable std::vector<std::size_t> body_sizes;
+  mutable std::uint64_t junk = 0;
+};
 
 TEST(UdpSocket, ReportsWhenADatagramArrivedNotWhenItWasRead) {
   UdpSocket socket{any_port};
@@ -43,30 +67,55 @@ TEST(UdpSocket, AnOversizedDatagramIsNotMistakenForItsFirstPart) {
 
 TEST(APort, DropsWhatPiledUpDuringALongPauseWhereverThatFell) {
   for (const bool is_in_read : {false, true}) {
-    LinkedPair pair;
     Port port{{any_port}, 1, nullptr};
-    pair.link(pair.receiver, port.links());
     const UdpSocket sender{any_port};
-    const auto send = [&](std::size_t bytes) { sender.send(port.address(), pair.envelope(bytes)); };
+    const auto send = [&](std::size_t bytes) { sender.send(port.address(), frame_with(bytes)); };
     const auto pause = [&] {
       for (int sent = 0; sent < 1000; ++sent) send(1);
       sleep_until(true_now() + 600ms);
     };
-    Inboxes inbox;
+    Reader reader;
     sleep_until(true_now() + 100ms);  // the kernel turns stamping on in the background
     send(1);
-    port.read_fresh(inbox, [&](const UnpackedFrame&, TrueTime) {
+    port.read_fresh(reader.inboxes, [&](const ReceivedDatagram&, NetworkIndex) {
       if (is_in_read) pause();
+      return true;
     });
     if (!is_in_read) pause();
 
-    port.read_fresh(inbox, [](const UnpackedFrame&, TrueTime) {});
+    reader.read(port);
     send(2);
-    std::size_t last_size = 0;
-    port.read_fresh(inbox, [&](const UnpackedFrame& each, TrueTime) {
-      last_size = LinkedPair::body_of(each).size();
-    });
-    EXPECT_EQ(last_size, 2U) << is_in_read;
+    EXPECT_EQ(reader.read(port).body_sizes.back(), 2U) << is_in_read;
+  }
+}
+
+TEST(APort, ThatFiltersJunkIsGivenOnlyWhatCouldBeAFrame) {
+  Port port{{any_port}, 1, nullptr};
+  port.filter_junk();
+  const UdpSocket sender{any_port};
+  constexpr std::size_t longest = limits::datagram_bytes - header_and_tag_bytes;
+  for (const auto& junk : {std::vector(header_and_tag_bytes - 1, std::byte{frame_mark}),
+                           std::vector<std::byte>(200), frame_with(2 * longest)}) {
+    sender.send(port.address(), junk);
+  }
+  send_delayed(sender, port.address(), frame_with(1), 1ns);  // as only a drill may
+  for (const std::size_t size : {std::size_t{0}, longest}) sender.send(port.address(), frame_with(size));
+  Reader reader;
+  EXPECT_EQ(reader.read(port).body_sizes, (std::vector<std::size_t>{0, longest}));
+  EXPECT_EQ(reader.junk, 0U);
+}
+
+TEST(APort, TellsABacklogOfFramesFromAFloodOfJunk) {
+  for (const bool is_junk : {false, true}) {
+    Port port{{any_port}, 1, nullptr};
+    Reader reader;
+    reader.read(port);
+    const UdpSocket sender{any_port};
+    const std::vector<std::byte> frame = frame_with(1);
+    for (int sent = 0; sent < 300; ++sent) sender.send(port.address(), is_junk ? Bytes{payload} : frame);
+    port.read(reader.inboxes, 256, reader);
+    EXPECT_TRUE(port.is_flooded());
+    EXPECT_EQ(port.has_backlog(), !is_junk);
   }
 }
 
@@ -90,7 +139,6 @@ TEST(UdpSocket, TheLargestFrameCrossesAPathThatIsNarrowerThanEthernet) {
     const auto arrivals = socket.receive(inbox);
     ASSERT_EQ(arrivals.size(), 1U);
     EXPECT_EQ(arrivals[0].bytes.size(), limits::datagram_bytes);
-    EXPECT_EQ(socket.unfragmented_bytes(), 1252U);
   }}.join();
 }
 
@@ -202,99 +250,88 @@ TEST(DelayQueue, LosesWhatItHasNoRoomForAndThenCarriesOn) {
 }
 
 TEST(Port, OutsideADrillTakesADelayedDatagramForJunk) {
-  LinkedPair pair;
   Port port{{any_port}, 1, nullptr};
-  pair.link(pair.receiver, port.links());
-  Inboxes inboxes;
-  send_delayed(UdpSocket{any_port}, port.address(), pair.envelope(), 1ns);
-  port.read(inboxes, 1, [](const UnpackedFrame&, TrueTime) { ADD_FAILURE(); });
-  EXPECT_EQ(port.links().take_counts(pair.receiver).malformed, 1U);
+  send_delayed(UdpSocket{any_port}, port.address(), frame_with(1), 1ns);
+  EXPECT_EQ(Reader{}.read(port).junk, 1U);
 }
 
 class TwoNetworks : public testing::Test {
  protected:
   TwoNetworks() {
-    pair.link(pair.receiver, port.links());
     sleep_until(true_now() + 100ms);  // the kernel turns stamping on in the background
   }
 
   static constexpr std::uint32_t second_ip = any_port.ip + 1;
-  LinkedPair pair;
   Port port{{any_port, second_ip}, 1, nullptr};
   const UdpSocket sender{any_port};
+  Reader reader;
 };
 
-TEST_F(TwoNetworks, APortKeepsTheCopyThatCameFirstOnEither) {
-  const auto envelope = pair.envelope();
-  sender.send({second_ip, port.address().port}, envelope);
+TEST_F(TwoNetworks, APortGivesFirstTheCopyThatCameFirstOnEither) {
+  sender.send({second_ip, port.address().port}, frame_with(1));
   sleep_until(true_now() + 10ms);
   const TrueTime between = true_now();
-  sender.send(port.address(), envelope);
+  sender.send(port.address(), frame_with(1));
 
-  Inboxes inboxes;
-  std::vector<TrueTime> arrivals;
-  port.read(inboxes, 16, [&](const UnpackedFrame&, TrueTime at) { arrivals.push_back(at); });
-  ASSERT_EQ(arrivals.size(), 1U);
-  EXPECT_LT(arrivals.front(), between - 5ms);
+  std::vector<std::pair<NetworkIndex, TrueTime>> arrivals;
+  port.read(reader.inboxes, 16, [&](const ReceivedDatagram& datagram, NetworkIndex network) {
+    arrivals.emplace_back(network, datagram.at);
+    return true;
+  });
+  ASSERT_EQ(arrivals.size(), 2U);
+  EXPECT_EQ(arrivals.front().first, 1);
+  EXPECT_LT(arrivals.front().second, between - 5ms);
 }
 
-std::optional<std::size_t> last_body_size_read_by(Port& port) {
-  Inboxes inboxes;
-  std::optional<std::size_t> size;
-  port.read_fresh(inboxes, [&](const UnpackedFrame& frame, TrueTime) {
-    size = LinkedPair::body_of(frame).size();
-  });
-  return size;
+TEST_F(TwoNetworks, APortWakesForADatagramOnEither) {
+  for (const std::uint32_t ip : {any_port.ip, second_ip}) {
+    sender.send({ip, port.address().port}, frame_with(1));
+    const TrueTime limit = true_now() + 10s;
+    port.await(limit);
+    EXPECT_LT(true_now(), limit);
+    reader.read(port);
+  }
 }
 
 TEST(Port, OfALargeStationReadsAllTheVotesOfACycleAtOnce) {
   constexpr std::size_t turbines = 100;
-  LinkedPair pair;
   Port port{{any_port}, turbines, nullptr};
-  pair.link(pair.receiver, port.links());
   const UdpSocket sender{any_port};
   for (std::size_t left = turbines * replicas_per_unit; left > 0; --left) {
-    sender.send(port.address(), pair.envelope(left == 1 ? 1 : 0));
+    sender.send(port.address(), frame_with(left == 1 ? 1 : 0));
   }
-  EXPECT_EQ(last_body_size_read_by(port), 1U);
+  EXPECT_EQ(Reader{}.read(port).body_sizes.back(), 1U);
 }
 
 TEST_F(TwoNetworks, AFloodOnOneHoldsUpNothingOnTheOther) {
   for (int sent = 0; sent < 400; ++sent) sender.send(port.address(), payload);
   for (std::size_t body_bytes = 1; body_bytes <= 50; ++body_bytes) {
-    sender.send({second_ip, port.address().port}, pair.envelope(body_bytes));
+    sender.send({second_ip, port.address().port}, frame_with(body_bytes));
   }
-  EXPECT_EQ(last_body_size_read_by(port), 50U);
+  EXPECT_EQ(reader.read(port).body_sizes.size(), 50U);
 }
 
 TEST(Port, ReadsAFloodOnOneOfTwoNetworksOnlySoFast) {
   constexpr std::uint64_t junk = 400;
   Port port{{any_port, any_port.ip + 1}, 1, nullptr};
   const UdpSocket sender{any_port};
-  last_body_size_read_by(port);
+  Reader reader;
+  reader.read(port);
   for (std::uint64_t sent = 0; sent < junk; ++sent) sender.send(port.address(), payload);
   const TrueTime began = true_now();
-  std::uint64_t read = 0;
-  while (read < junk && true_now() < began + 10s) {
-    last_body_size_read_by(port);
-    read += port.links().take_counts({}).malformed;
-  }
-  EXPECT_EQ(read, junk);
+  while (reader.junk < junk && true_now() < began + 10s) reader.read(port);
+  EXPECT_EQ(reader.junk, junk);
   EXPECT_GE(true_now() - began, 1ms);
 }
 
 TEST_F(TwoNetworks, AFloodOnOneIsReadMoreSlowlyWhileTheOtherServes) {
   constexpr std::uint64_t junk = 400;
-  last_body_size_read_by(port);
+  reader.read(port);
   for (std::uint64_t sent = 0; sent < junk; ++sent) sender.send(port.address(), payload);
-  sender.send({second_ip, port.address().port}, pair.envelope());
+  sender.send({second_ip, port.address().port}, frame_with(0));
   const TrueTime began = true_now();
-  std::uint64_t read = 0;
   const TrueTime stalled = began + 50ms;
-  while (read < junk && true_now() < stalled) {
-    last_body_size_read_by(port);
-    read += port.links().take_counts({}).malformed;
-  }
+  while (reader.junk < junk && true_now() < stalled) reader.read(port);
   EXPECT_GE(true_now() - began, 6ms);
 }
 

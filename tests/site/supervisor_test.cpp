@@ -14,10 +14,9 @@
 #include "os/realtime.hpp"
 #include "os/scratch_folder.hpp"
 #include "site/supervisor/child_monitor.hpp"
+#include "site/supervisor/controller_watch.hpp"
 #include "site/supervisor/core_plan.hpp"
 #include "site/supervisor/data_folder.hpp"
-#include "site/supervisor/hang_watch.hpp"
-#include "site/supervisor/lane_guardian.hpp"
 #include "site/supervisor/launch_plan.hpp"
 
 namespace tidal {
@@ -211,7 +210,7 @@ TEST(CorePlan, OnThreeHostsAUnitsReplicasShareACoreOnlyIfThereAreFewerThanThree)
   }
 }
 
-TEST(CorePlan, NoUnitsReplicasShareACoreIfThereIsOneForEachLane) {
+TEST(CorePlan, NoUnitsReplicasShareACoreOnSixHosts) {
   for (int core_count = 8; core_count <= 64; ++core_count) {
     const CorePlan plan = plan_for(core_count);
     for (TurbineId unit = 0; unit < turbines; ++unit) {
@@ -224,32 +223,13 @@ TEST(CorePlan, HostsThatShareAllOfAMachineLoadItsCoresAlikeWithoutCoordination) 
   const Schedule schedule = plan(loopback_config(400, 40));
   std::vector<os::Core> cores(32);
   std::iota(cores.begin(), cores.end(), 0);
-  std::map<os::Core, int> lanes_on;
+  std::map<os::Core, int> controllers_on;
   for (HostId host = 0; host < 40; ++host) {
     const CorePlan own = plan_cores(schedule, Share{{host}}.instances(schedule), cores);
-    EXPECT_EQ(own.fallback_of.size(), own.core_of.size());
-    for (const auto& [lane, core] : own.core_of) ++lanes_on[core];
-    EXPECT_EQ(std::ssize(lanes_on), std::min(host + 1, 26)) << "a core was used before its turn";
+    for (const auto& [address, core] : own.core_of) ++controllers_on[core];
+    EXPECT_EQ(std::ssize(controllers_on), std::min(host + 1, 26)) << "a core was used before its turn";
   }
-  for (const auto& [core, lanes] : lanes_on) EXPECT_LE(lanes, 2) << core;
-}
-
-// No guardian sees another supervisor's lanes, so each takes its fallback core for empty.
-TEST(CorePlan, HostsThatShareAllOfAMachineDoNotAllFallBackToOneCore) {
-  for (const auto& [hosts, core_count] : {std::pair{40, 32}, {6, 4}, {12, 8}}) {
-    const Schedule schedule = plan(loopback_config(static_cast<TurbineId>(10 * hosts), hosts));
-    std::vector<os::Core> cores(core_count);
-    std::iota(cores.begin(), cores.end(), 0);
-    std::set<std::pair<os::Core, os::Core>> moves;
-    std::map<os::Core, int> falling_back_to;
-    for (HostId host = 0; host < hosts; ++host) {
-      const CorePlan own = plan_cores(schedule, Share{{host}}.instances(schedule), cores);
-      for (const auto& [lane, core] : own.fallback_of) {
-        EXPECT_TRUE(moves.emplace(own.core_of.at(lane), core).second) << "two lanes move alike";
-        EXPECT_LE(++falling_back_to[core], 2) << "core " << core << " of " << core_count;
-      }
-    }
-  }
+  for (const auto& [core, count] : controllers_on) EXPECT_LE(count, 2 * 30) << core;
 }
 
 TEST(CorePlan, ReplicasTurbinesAndTheRestKeepApartWithinTheMask) {
@@ -281,22 +261,20 @@ TEST(CorePlan, GivesTurbinesMoreCoresIfEachIsADeviceOfItsOwn) {
   EXPECT_EQ(plant_cores(1), 8U);
 }
 
-TEST(CorePlan, EveryLaneFallsBackToACoreWithNoneOfItsUnitsIfThereIsOne) {
-  const Schedule& schedule = schedule_on(3);
+TEST(CorePlan, ALateControllerMayRoamToAnyOthersHomeButToNoStations) {
+  const std::uint32_t plant_ip = schedule_on(6).units.front().turbine_address.ip;
   for (int core_count = 5; core_count <= 64; ++core_count) {
-    const CorePlan plan = plan_for(core_count, schedule);
-    for (TurbineId unit = 0; unit < turbines; ++unit) {
-      for (const ReplicaPlan& replica : schedule.units[unit].replicas) {
-        const os::Core fallback = plan.fallback_of.at(replica.address);
-        ASSERT_FALSE(cores_of_unit(unit, plan, schedule).contains(fallback)) << core_count;
-      }
+    const CorePlan plan = plan_for(core_count);
+    for (const auto& [address, core] : plan.core_of) {
+      ASSERT_EQ(std::ranges::count(plan.roaming, core), address.ip == plant_ip ? 0 : 1);
     }
+    EXPECT_EQ(std::ranges::count(plan.roaming, plan.housekeeping.front()), 0);
   }
 }
 
 TEST(CorePlan, AFewReplicasLeaveMostOfALargeMachineForHousekeeping) {
-  // The turbines take 8 cores, and the lanes of the 180 replicas 6.
-  EXPECT_EQ(plan_for(64).housekeeping.size(), 64U - 8 - 6);
+  // The turbines take 8 cores, and the 180 replicas 7.
+  EXPECT_EQ(plan_for(64).housekeeping.size(), 64U - 8 - 7);
 }
 
 TEST(CorePlan, AGatewayHasEveryCoreUnlessAHostHasItsAddress) {
@@ -346,238 +324,76 @@ TEST(StartTimer, RingsForEachStartThatSleepsOrSpinsAndNotForOneThatAwaitsACoreOr
   EXPECT_EQ(rings_of(timer, 5, {true, 11s}), std::vector{0});
 }
 
-TEST(HangWatch, KillsAReplicaAndACommunicationControllerThatHangAsTheyStart) {
-  const SharedPid stopped = ::fork();
+TEST(ControllerWatch, KillsAControllerThatHangsAsItStartsAndOneThatHangsLater) {
+  const pid_t stopped = ::fork();
   if (stopped == 0) ::_exit(std::raise(SIGSTOP));
   ASSERT_GT(stopped, 0);
-  const auto mailbox = std::make_unique<os::Mailbox>();
-  const auto lane = std::make_unique<os::LaneStatus>();
-  mailbox->bell = 1;
-  std::atomic<int> kills = 0;
-  HangWatch watch{os::allowed_cores(), [&](Instance) { ++kills; }};
-  watch.watch_replica({}, *mailbox, stopped);
-  watch.watch_lane(lanes_of_host(0), {}, *lane, stopped);
-  for (int waits = 0; kills < 2 && waits < 1'000; ++waits) std::this_thread::sleep_for(100ms);
-  EXPECT_EQ(kills, 2);
+  const Instance starter{NodeId::replica(0, 0)};
+  const Instance runner{NodeId::replica(1, 0)};
+  std::array<std::atomic<int>, 2> kills{};
+  ControllerWatch watch{os::allowed_cores(), 1, [&](Instance hung) { ++kills.at(hung.node.unit); }};
+  for (const Instance each : {starter, runner}) {
+    watch.watch({.controller = each});
+    watch.slot_of(each).process = stopped;
+  }
+  for (int waits = 0; (kills[0] == 0 || kills[1] == 0) && waits < 1'000; ++waits) {
+    if (waits < 20) ++watch.slot_of(runner).status->wakes;
+    std::this_thread::sleep_for(100ms);
+  }
+  EXPECT_EQ(kills[0], 1);
+  EXPECT_EQ(kills[1], 1);
   ::kill(stopped, SIGKILL);
   ::waitpid(stopped, nullptr, 0);
 }
 
-TEST(LoadWarningTimer, IsDueOnceForALastingLoadAndNotForAPause) {
+TEST(LoadWarningTimer, IsDueOnceForALastingLoadAndNotForABriefOne) {
   LoadWarningTimer timer;
-  std::uint64_t turns = 0;
-  const auto warnings = [&](Duration span, std::uint64_t turns_per_poll, int busy_percent) {
+  const auto warnings = [&](Duration span, int busy_percent) {
     int count = 0;
     for (auto polls = span / HangTimer::poll_period; polls > 0; --polls) {
-      count += timer.is_due(turns += turns_per_poll, busy_percent) ? 1 : 0;
+      count += timer.is_due(busy_percent) ? 1 : 0;
     }
     return count;
   };
-  EXPECT_EQ(warnings(750ms, 100, 98), 0);
-  EXPECT_EQ(warnings(5s, 0, 98), 0);
-  EXPECT_EQ(warnings(5s, 100, 30), 0);
-  EXPECT_EQ(warnings(60s, 100, 90), 1);
+  EXPECT_EQ(warnings(750ms, 98), 0);
+  EXPECT_EQ(warnings(5s, 30), 0);
+  EXPECT_EQ(warnings(60s, 90), 1);
 }
 
-// The test's own thread stands for the replica.
-TEST(LaneGuardian, LeavesAReplicaItsFullPriorityIfItWasDemotedBothBeforeAndAfterItJoined) {
-  if (!os::may_run_in_real_time()) GTEST_SKIP() << "this needs real-time priority";
-  const auto comes_to = [](int priority) {
-    const TrueTime limit = os::true_now() + 10s;
-    while (os::priority_of(0) != priority) {
-      if (os::true_now() > limit) return false;
-      std::this_thread::sleep_for(1ms);
-    }
-    return true;
-  };
-  const SharedPid self = ::gettid();
-  os::LaneStatus late_lane;
-  late_lane.deadline.thread = self.load();
-  const auto stuck = std::make_unique<os::Mailbox>();
-  LaneGuardian guardian{os::allowed_cores(), Timing{}, false};
-  guardian.watch_lane({}, late_lane, self, 0, std::nullopt);
-  guardian.watch_replica({}, {}, *stuck, self);
-
-  for (const int priority : {os::joiner_priority, os::controller_priority}) {
-    os::raise_to_real_time(priority);
-    EXPECT_TRUE(comes_to(os::overrunning_priority));
+// Groups of ten on one host, which each keep this share of a core busy, with homes in turn.
+std::vector<os::CpuGrant> grants_for(int groups, double each, int homes, std::size_t cores) {
+  std::vector<CpuUse> uses;
+  for (int group = 0; group < groups; ++group) {
+    const Instance controller{NodeId::replica(static_cast<TurbineId>(10 * group), 0)};
+    uses.push_back({controller, 10, group % homes, os::controller_priority, each});
   }
-  late_lane.deadline.due = os::true_now() + 1h;
-  EXPECT_TRUE(comes_to(os::controller_priority));
-  guardian.finish();
-  os::leave_real_time();
+  return grant_cpu(uses, cores);
 }
 
-// A child process stands for the replica, and another for one that does sleep.
-TEST(LaneGuardian, DemotesAReplicaThatSpinsWhileItsMailboxSaysThatItSleeps) {
-  if (!os::may_run_in_real_time()) GTEST_SKIP() << "this needs real-time priority";
-  const auto start = [](bool spins) {
-    const pid_t child = ::fork();
-    if (child != 0) return child;
-    ::alarm(30);
-    for (volatile bool is_spinning = spins; is_spinning;) {
-    }
-    ::pause();
-    ::_exit(0);
-  };
-  const SharedPid self = ::gettid();
-  const SharedPid sleeper = start(false);
-  const SharedPid spinner = start(true);
-  const auto mailbox = std::make_unique<os::Mailbox>();
-  mailbox->working_on = os::Mailbox::asleep;
-  os::LaneStatus lane;
-  lane.deadline.thread = INT_MAX;
-  lane.deadline.due = os::true_now();
-  LaneGuardian guardian{os::allowed_cores(), Timing{}, false};
-  guardian.watch_lane({}, lane, self, 0, std::nullopt);
-  for (const SharedPid* each : {&sleeper, &spinner}) {
-    guardian.watch_replica({}, {}, *mailbox, *each);
-    os::raise_to_real_time(os::controller_priority, *each);
-  }
-  const TrueTime limit = os::true_now() + 10s;
-  while (os::priority_of(spinner) == os::controller_priority && os::true_now() < limit)
-    std::this_thread::sleep_for(1ms);
-  guardian.finish();
-  EXPECT_LE(os::priority_of(spinner), os::overrunning_priority);
-  EXPECT_EQ(os::priority_of(sleeper), os::controller_priority);
-  for (const pid_t each : {sleeper.load(), spinner.load()}) {
-    ::kill(each, SIGKILL);
-    ::waitpid(each, nullptr, 0);
+TEST(CpuBudget, LeavesLinuxItsTwentiethThoughAllControllersJustKeepUp) {
+  for (int groups = 80; groups <= 130; ++groups) {
+    const auto shed = std::ranges::count(grants_for(groups, 0.01, 1, 1), 0, &os::CpuGrant::priority);
+    EXPECT_LT(groups - shed, 95);
+    EXPECT_GE(groups - shed, std::min(groups, 89));
   }
 }
 
-TEST(LaneGuardian, BringsAReplicaThatStartsWhileItsLaneIsAwayToThatLane) {
-  const std::vector<os::Core> cores = os::allowed_cores();
-  if (!os::may_run_in_real_time() || cores.size() < 2)
-    GTEST_SKIP() << "this needs real-time priority, and two cores";
-  const SharedPid self = ::gettid();
-  SharedPid replica = 0;
-  os::LaneStatus lane;
-  lane.deadline.thread = INT_MAX;  // so that only the replica can be moved
-  const auto mailbox = std::make_unique<os::Mailbox>();
-  mailbox->working_on = os::Mailbox::asleep;
-  // Its home core stays troubled, so the lane does not return.
-  os::LaneStatus neighbour;
-  neighbour.deadline.thread = INT_MAX;
-  neighbour.shed_units = 1;
-  LaneGuardian guardian{cores, Timing{}, false};
-  guardian.watch_lane({}, lane, self, cores[0], cores[1]);
-  guardian.watch_lane({.ip = 1}, neighbour, self, cores[0], std::nullopt);
-  guardian.watch_replica({}, {}, *mailbox, replica);
-
-  for (const bool makes_the_lane_late : {true, false}) {
-    std::jthread{[&] {
-      os::pin_to(cores[0]);
-      os::raise_to_real_time(os::joiner_priority);
-      replica = ::gettid();
-      const TrueTime limit = os::true_now() + 10s;
-      while (os::allowed_cores().front() != cores[1] && os::true_now() < limit) {
-        lane.deadline.due = os::true_now() + (makes_the_lane_late ? -2ms : Duration{1h});
-        std::this_thread::sleep_for(1ms);
-      }
-      EXPECT_EQ(os::allowed_cores().front(), cores[1]);
-      replica = 0;
-    }}.join();
+TEST(CpuBudget, ShedsOnlyTheHighestGroupsAndTellsAllOfIt) {
+  const std::vector<os::CpuGrant> grants = grants_for(10, 0.25, 2, 2);
+  for (std::size_t group = 0; group < grants.size(); ++group) {
+    EXPECT_EQ(grants[group].priority, group < 7 ? os::controller_priority : 0);
+    EXPECT_EQ(grants[group].load.shed_units, 30);
+    EXPECT_EQ(grants[group].load.busy_percent, 100);
   }
-  guardian.finish();
 }
 
-// A lane's figures are up to a second old, and any long stall makes it shed.
-TEST(LaneGuardian, KeepsMovingALaneThatGetsNoTurnEvenToACoreThatHasLatelyShed) {
-  if (!os::may_run_in_real_time()) GTEST_SKIP() << "this needs real-time priority";
-  const std::vector<os::Core> cores = os::allowed_cores();
-  if (cores.size() < 2) GTEST_SKIP() << "this needs two cores";
-  const SharedPid self = ::gettid();
-  os::LaneStatus lane;
-  os::LaneStatus neighbour;
-  lane.deadline.thread = neighbour.deadline.thread = INT_MAX;
-  neighbour.deadline.due = os::true_now() + 1h;
-  neighbour.shed_units = 1;
-  const auto mailbox = std::make_unique<os::Mailbox>();
-  mailbox->working_on = os::Mailbox::asleep;
-  LaneGuardian guardian{cores, Timing{}, false};
-  guardian.watch_lane({}, lane, self, cores[0], cores[1]);
-  guardian.watch_lane({.ip = 1}, neighbour, self, cores[1], std::nullopt);
-  guardian.watch_replica({}, {}, *mailbox, self);
-
-  std::size_t moves = 0;
-  for (const TrueTime limit = os::true_now() + 30s; moves < 3 && os::true_now() < limit;) {
-    lane.deadline.due = os::true_now() - (moves == 0 ? 2ms : 50ms);
-    std::this_thread::sleep_for(1ms);
-    if (os::allowed_cores() == std::vector{cores[(moves + 1) % 2]}) ++moves;
+TEST(CpuBudget, SendsWhatAHomeCoreHasNoRoomForElsewhereAndShedsNothing) {
+  const std::vector<os::CpuGrant> grants = grants_for(4, 0.25, 1, 2);
+  for (std::size_t group = 0; group < grants.size(); ++group) {
+    EXPECT_EQ(grants[group].priority, os::controller_priority);
+    EXPECT_EQ(grants[group].must_roam, group == 3 ? 1 : 0);
+    EXPECT_EQ(grants[group].load.busy_percent, 50);
   }
-  guardian.finish();
-  os::pin_to(cores);
-  EXPECT_EQ(moves, 3U);
-}
-
-// A lane whose fallback core is full of another lane's work.
-struct ALaneWithAFullFallback : testing::Test {
-  static constexpr os::Core home = 0;
-  static constexpr os::Core fallback = 1;
-  static constexpr os::Core relief = 2;
-
-  void SetUp() override {
-    if (!os::may_run_in_real_time()) GTEST_SKIP() << "this needs real-time priority";
-  }
-
-  // The lane gets no turn for six slots, which are long so that no stall of this machine fills one.
-  static std::deque<CoreMove> moves_while_late(bool do_wakes_finish) {
-    const Timing timing{.cycle = 1s, .slot = 100ms};
-    const SharedPid self = ::gettid();
-    const SharedPid no_process = 0;
-    const auto mailbox = std::make_unique<os::Mailbox>();
-    os::LaneStatus lane;
-    os::LaneStatus neighbour;
-    lane.deadline.thread = neighbour.deadline.thread = INT_MAX;
-    neighbour.deadline.due = os::true_now() + 1h;
-    lane.deadline.due = neighbour.deadline.due.load();
-    neighbour.busy_percent = 80;
-    LaneGuardian guardian{os::allowed_cores(), timing, true, {relief}};
-    guardian.watch_lane({}, lane, self, home, fallback);
-    guardian.watch_lane({.ip = 1}, neighbour, self, fallback, std::nullopt);
-    for (auto count = 2 * timing.slot / CorePace::longest_sound_wake; count > 0; --count) {
-      guardian.watch_replica({}, {}, *mailbox, no_process);
-    }
-    // Like the replicas that it stands for, this thread must not wait behind ordinary programs.
-    std::jthread{[&] {
-      os::become_cycle_thread(os::allowed_cores().back(), os::controller_priority);
-      lane.deadline.due = os::true_now();
-      while (os::true_now() < lane.deadline.due.load() + 6 * timing.slot) {
-        if (do_wakes_finish) ++mailbox->answered;
-        std::this_thread::sleep_for(1ms);
-      }
-      lane.deadline.due = neighbour.deadline.due.load();
-    }}.join();
-    guardian.finish();
-    return guardian.log();
-  }
-};
-
-TEST_F(ALaneWithAFullFallback, StaysOnACoreThatKeepsFinishingWakes) {
-  EXPECT_TRUE(moves_while_late(true).empty());
-}
-
-TEST_F(ALaneWithAFullFallback, LeavesAStalledCoreForAReliefCore) {
-  const std::deque<CoreMove> moves = moves_while_late(false);
-  ASSERT_FALSE(moves.empty());
-  EXPECT_EQ(moves.front().to, relief);
-}
-
-// The guardian read the clock at 10 ms and at 50 ms.
-TrueTime moved_by(Duration arrived) {
-  os::WakeDeadline wake_deadline;
-  wake_deadline.arrived = TrueTime{arrived};
-  return wake_deadline.moved_by(TrueTime{10ms}, TrueTime{50ms});
-}
-
-TEST(WakeDeadline, AMoveIsDatedByTheReplicasArrivalIfTheGuardianStalledAfterIt) {
-  EXPECT_EQ(moved_by(11ms), TrueTime{11ms});
-}
-
-TEST(WakeDeadline, AMoveIsDatedByItsEndIfTheReplicaDidNotArriveDuringIt) {
-  EXPECT_EQ(moved_by(5ms), TrueTime{50ms});
-  EXPECT_EQ(moved_by(51ms), TrueTime{50ms});
 }
 
 TEST(StartRateLimiter, LetsOneHostStartAtOnceSpreadsALargerBurstAndLimitsTheWait) {

@@ -52,7 +52,7 @@ TEST_F(DrillCommand, LeavesNoProcessBehindHoweverItEnds) {
     ASSERT_TRUE(
         eventually([&] { return running.output().find("commanded") != std::string::npos; }));
     const auto children = running.children();
-    ASSERT_EQ(children.size(), 6U + 3 + 1 + 2) << "replicas, lanes, the plant and gateways";
+    ASSERT_EQ(children.size(), 6U + 1 + 2) << "controllers, the plant and gateways";
     EXPECT_NE(running.end_with(signal), 0);
     EXPECT_TRUE(eventually([&] {
       return std::ranges::none_of(children,

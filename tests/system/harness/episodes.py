@@ -7,7 +7,7 @@ import socket
 
 from harness.async_site import now, replicas, until
 from harness.frames import play, recording
-from harness.launcher import PLANT, is_lanes, send_signal
+from harness.launcher import PLANT, send_signal
 
 RECOVERY_S = 25
 MIXES = {
@@ -22,10 +22,10 @@ MIXES = {
     "drift": "drift drift drift back back replica host plant unit gateway blackout",
     "late": "late late late late replica unit plant gateway link blackout",
     "service": "drain drain law law keys spare replica host unit plant gateway link blackout",
-    "lanes": "lanes lanes lanes lanes lanes drain keys spare replica host unit plant",
-    "networks": "network network network lanes lanes_die replica host plant unit gateway link blackout spare loss",
-    "redundant": "replica host host lanes lanes_die",
-    "planned": "replica host host lanes lanes_die",
+    "stalls": "stall stall stall stall stall drain keys spare replica host unit plant",
+    "networks": "network network network stall controllers_die replica host plant unit gateway link blackout spare loss",
+    "redundant": "replica host host stall controllers_die",
+    "planned": "replica host host stall controllers_die",
 }
 # These mixes have one failure at a time, and beside it what must count as none.
 BESIDE_ONE_FAILURE = {"single": [], "redundant": ["network", "network"], "planned": ["evacuation"]}
@@ -194,25 +194,23 @@ class Faults:
             send_signal(pids, signal.SIGKILL)
             await asyncio.sleep(0.05)
 
-    async def _lanes(self):
-        """A host's communication controller stalls, and then goes on or dies. Its replicas may restart meanwhile."""
+    async def _stall(self):
+        """A host's controllers stall, and then go on or die. Their disks may be damaged meanwhile."""
         site, host = self.site, self._a_host()
-        nodes, restarts = site.nodes_on(host), self.draw.random() < 0.4
-        async with self._fault("crash" if restarts else "pause", nodes, [host]) as fault:
-            await site.freeze(lanes := list(filter(is_lanes, site.children(host))))
-            if restarts and len(pids := site.running(*nodes)) == len(nodes):
-                await site.freeze(pids)
+        nodes, dies = site.nodes_on(host), self.draw.random() < 0.4
+        async with self._fault("crash" if dies else "pause", nodes, [host]) as fault:
+            await site.freeze(pids := site.running(*nodes))
+            if dies and len(pids) == len(nodes):
                 self._damage(fault, [nodes])
-                send_signal(pids, signal.SIGKILL)
             await self._hold(fault, self._length())
-            send_signal(lanes, self.draw.choice([signal.SIGCONT, signal.SIGKILL]))
+            send_signal(pids, signal.SIGKILL if dies else signal.SIGCONT)
             await asyncio.sleep(0.05)
 
-    async def _lanes_die(self):
-        """With no stall first, so that the next one starts while the replicas are still members."""
-        host = self._a_host()
-        async with self._fault("lanes_die", self.site.nodes_on(host), [host]):
-            send_signal(filter(is_lanes, self.site.children(host)), signal.SIGKILL)
+    async def _controllers_die(self):
+        """With no stall first, so that the next ones start while their replicas are still members."""
+        nodes = self.site.nodes_on(host := self._a_host())
+        async with self._fault("crash", nodes, [host]):
+            send_signal(self.site.running(*nodes), signal.SIGKILL)
             await asyncio.sleep(0.05)
 
     async def _network(self):

@@ -106,12 +106,6 @@ def node_of(pid):
     return None
 
 
-def is_lanes(pid):
-    with contextlib.suppress(OSError):
-        return b"\0lanes of host " in Path(f"/proc/{pid}/cmdline").read_bytes()
-    return False
-
-
 def host_of(pid):
     """A controller's title ends with its host. During a move, two hosts run the same replica."""
     return int(Path(f"/proc/{pid}/cmdline").read_text().replace("\0", " ").split()[-1])
@@ -212,14 +206,8 @@ class Array:
         node = self.process_of(node)
         return f"{node[0]}-{node[1]}" + (f"-seat-{node[2]}" if node[0] == "turbine" else "")
 
-    def _lanes(self):
-        """The processes that own the hosts' sockets."""
-        return [pid for pid in all_pids() if self._is_child(pid) and is_lanes(pid)]
-
     def udp_address(self, node):
         sockets, [pid] = set(), self.pids([node])
-        if node[0] == "turbine":
-            [pid] = [each for each in self._lanes() if host_of(each) == host_of(pid)]
         for descriptor in Path(f"/proc/{pid}/fd").iterdir():
             with contextlib.suppress(FileNotFoundError):  # a gateway's sockets come and go
                 sockets.add(os.readlink(descriptor))
@@ -272,7 +260,6 @@ class LocalArray(Array):
     def cut_power(self):
         plants = [node for node in self._pids if node[0] == "plant"]
         pids = self.pids(plants + [node for node in self._pids if node not in plants])
-        pids += self._lanes()
         send_signal([self.process.pid, *pids], signal.SIGKILL)
         self.process.wait()
         wait_until_dead(pids)

@@ -1,5 +1,5 @@
-// A replica that abuses its lane, and junk at a port, must cost no other turbine anything. One of
-// the three hosts is dead, so that every turbine depends on its replica in the lane that is abused.
+// A controller that abuses its host, and junk at a port, must cost no other turbine anything. One of
+// the three hosts is dead, so that every turbine depends on its replica on the host that is abused.
 #include <gmock/gmock.h>
 
 #include <csignal>
@@ -21,7 +21,7 @@ using testing::IsSubsetOf;
 // Several times as long as a stop can ride through.
 constexpr Duration fault_length = 2s;
 
-class AnAbusedLane : public testing::Test {
+class AnAbusedHost : public testing::Test {
  protected:
   void SetUp() override {
     ASSERT_TRUE(eventually([&] { return supervisor_.all_commanded_at().has_value(); }));
@@ -78,7 +78,7 @@ class AnAbusedLane : public testing::Test {
   const Schedule schedule_ = plan(lease_.config());
   const Share share_ = Share::entire(lease_.config());
   const LabMemory lab_{share_.instances(schedule_)};
-  // Its lane wakes it first, and turbine 10 in the same slot.
+  // It has the highest priority of all.
   const Instance babbler_ = schedule_.planned({0, 0});
   Supervisor supervisor_{{.schedule = schedule_,
                           .share = share_,
@@ -90,7 +90,7 @@ class AnAbusedLane : public testing::Test {
                           .lab = &lab_}};
 };
 
-TEST_F(AnAbusedLane, ServesTheOthersBesideAReplicaThatFloodsOrScribbles) {
+TEST_F(AnAbusedHost, ServesTheOthersBesideAReplicaThatFloodsOrScribbles) {
   for (const Babbling how : {Babbling::floods, Babbling::scribbles}) {
     babble(how);
     std::this_thread::sleep_for(fault_length);
@@ -98,31 +98,23 @@ TEST_F(AnAbusedLane, ServesTheOthersBesideAReplicaThatFloodsOrScribbles) {
   EXPECT_THAT(stopped_turbines(), IsSubsetOf({0}));
 }
 
-TEST_F(AnAbusedLane, ServesTheOthersBesideAReplicaThatSpinsUntilThatIsRestarted) {
+TEST_F(AnAbusedHost, ServesTheOthersBesideAReplicaThatSpinsUntilThatIsRestarted) {
   EXPECT_TRUE(is_restarted_after(babbler_, [&](pid_t) { babble(Babbling::spins); }));
   EXPECT_THAT(stopped_turbines(), testing::ElementsAre(0));
 }
 
-TEST_F(AnAbusedLane, ServesAllThroughAHundredThousandJunkDatagramsASecond) {
+TEST_F(AnAbusedHost, ServesAllThroughAHundredThousandJunkDatagramsASecond) {
   send_junk_to(babbler_);
   send_junk_to({NodeId::turbine(0)});
   EXPECT_THAT(stopped_turbines(), IsEmpty());
 }
 
-TEST_F(AnAbusedLane, IsRestartedUnderItsRunningReplicasIfItDies) {
-  const auto replica = supervisor_.pid_of(babbler_);
-  EXPECT_TRUE(
-      is_restarted_after(lanes_of_host(babbler_.host), [](pid_t pid) { ::kill(pid, SIGKILL); }));
-  std::this_thread::sleep_for(fault_length);
-  EXPECT_EQ(supervisor_.pid_of(babbler_), replica);
-  EXPECT_THAT(stopped_turbines(), IsEmpty());
-}
-
-TEST_F(AnAbusedLane, IsRestartedUnderItsRunningReplicasIfItHangs) {
-  const auto replica = supervisor_.pid_of(babbler_);
-  EXPECT_TRUE(
-      is_restarted_after(lanes_of_host(babbler_.host), [](pid_t pid) { ::kill(pid, SIGSTOP); }));
-  EXPECT_EQ(supervisor_.pid_of(babbler_), replica);
+TEST_F(AnAbusedHost, RestartsAControllerThatHangsAndNoOther) {
+  const Instance neighbour = schedule_.planned(schedule_.controllers_on(babbler_.host).back());
+  const auto process = supervisor_.pid_of(neighbour);
+  EXPECT_TRUE(is_restarted_after(babbler_, [](pid_t pid) { ::kill(pid, SIGSTOP); }));
+  EXPECT_EQ(supervisor_.pid_of(neighbour), process);
+  EXPECT_THAT(stopped_turbines(), testing::ElementsAre(0));
 }
 
 }  // namespace

@@ -105,7 +105,7 @@ TEST_F(Host, SeparateSharesRunAsOneArrayAndAKilledControllerComesBack) {
   ASSERT_TRUE(becomes_healthy(access_)) << hosts[0].output();
 
   const auto before = hosts[1].children();
-  ASSERT_EQ(before.size(), 2U + 1) << "replicas and lanes";
+  ASSERT_EQ(before.size(), 2U);
   const std::string title = before.rbegin()->first;
   EXPECT_THAT(title, HasSubstr("host 1"));
   ::kill(before.at(title), SIGKILL);

@@ -17,8 +17,8 @@ namespace {
 namespace fs = std::filesystem;
 using ::testing::HasSubstr;
 
-// With the three hosts' lanes, a plant and two gateways.
-constexpr std::size_t processes = 2 * replicas_per_unit + 3 + 1 + 2;
+// With a plant and two gateways.
+constexpr std::size_t processes = 2 * replicas_per_unit + 1 + 2;
 
 RunningTidal up(const fs::path& folder) { return RunningTidal{up_command(folder)}; }
 
