@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <span>
 
+#include "core/base/time.hpp"
 #include "core/wire/link_health.hpp"
 
 namespace tidal::os {
@@ -23,7 +24,10 @@ struct alignas(4096) ControllerStatus {
     return *reinterpret_cast<ControllerStatus*>(memory.data());
   }
 
-  std::atomic<std::uint64_t> wakes;  // written by the controller
+  // Written by the controller.
+  std::atomic<std::uint64_t> wakes;
+  std::atomic<TrueTime> sleeps_until;  // zero while it is awake
+
   std::atomic<CpuGrant> grant;
 
   // The controller writes the first while it uses a replica. If it then crashes or hangs, the

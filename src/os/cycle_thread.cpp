@@ -32,6 +32,11 @@ void demote_if_overrunning(int /*signal*/) {
   errno = error;
 }
 
+bool may_run_on(Core core) {
+  cpu_set_t set;
+  return ::sched_getaffinity(0, sizeof set, &set) == 0 && CPU_ISSET(core, &set);
+}
+
 }  // namespace
 
 CycleThread::CycleThread(Core home, std::vector<Core> all_cores, Duration longest_wake)
@@ -65,7 +70,8 @@ void CycleThread::place(int priority, bool roams) {
   if (!is_real_time_) return;
   if (std::exchange(placement.roams, roams) != roams) {
     placement.is_held = false;
-    roams ? pin_to(all_cores_) : pin_to(home_);
+    if (!roams) pin_to(home_);
+    if (roams && may_run_on(home_)) pin_to(all_cores_);  // else it has been rescued from there
   }
   if (wakes_to_forgive_ > 0) priority = std::min(priority, overrunning_priority);
   if (std::exchange(priority_, priority) == priority) return;

@@ -64,7 +64,7 @@ void load_in_huge_pages(const std::filesystem::path& program);
 // process frees its memory at the priority that it dies with, which would hold up its core.
 void leave_real_time(pid_t thread = 0);
 
-// Makes a controller's LawGuard check a law that is running.
+// Interrupts a controller's sleep, or makes its LawGuard check a law that is running.
 inline constexpr int wake_signal = SIGURG;
 
 // Lets a real-time thread wake a slower one, without taking a lock. This is not

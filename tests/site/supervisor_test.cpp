@@ -331,7 +331,7 @@ TEST(ControllerWatch, KillsAControllerThatHangsAsItStartsAndOneThatHangsLater) {
   const Instance starter{NodeId::replica(0, 0)};
   const Instance runner{NodeId::replica(1, 0)};
   std::array<std::atomic<int>, 2> kills{};
-  ControllerWatch watch{os::allowed_cores(), 1, [&](Instance hung) { ++kills.at(hung.node.unit); }};
+  ControllerWatch watch{os::allowed_cores(), {0}, 10ms, [&](Instance hung) { ++kills.at(hung.node.unit); }};
   for (const Instance each : {starter, runner}) {
     watch.watch({.controller = each});
     watch.slot_of(each).process = stopped;
@@ -344,6 +344,42 @@ TEST(ControllerWatch, KillsAControllerThatHangsAsItStartsAndOneThatHangsLater) {
   EXPECT_EQ(kills[1], 1);
   ::kill(stopped, SIGKILL);
   ::waitpid(stopped, nullptr, 0);
+}
+
+// The child stands for a controller whose timer never fires.
+TEST(CoreRescue, MovesAndWakesAControllerThatOversleepsAndNoOther) {
+  const std::vector<os::Core> cores = os::allowed_cores();
+  if (!os::may_run_in_real_time() || cores.size() < 2)
+    GTEST_SKIP() << "this needs real-time priority, and two cores";
+  (void)std::signal(os::wake_signal, [](int) {});
+  const auto start = [&] {
+    const pid_t child = ::fork();
+    if (child != 0) return child;
+    os::become_cycle_thread(cores.back(), os::controller_priority);
+    ::alarm(30);
+    ::pause();
+    ::_exit(std::ranges::count(os::allowed_cores(), cores.back()) == 0 ? 0 : 1);
+  };
+  const std::atomic<pid_t> overslept = start();
+  const std::atomic<pid_t> punctual = start();
+  const auto statuses = std::make_unique<std::array<os::ControllerStatus, 2>>();
+  CoreRescue rescue{cores.front(), cores, 10ms};
+  rescue.watch(statuses->at(0), punctual);
+  rescue.watch(statuses->at(1), overslept);
+  const auto is_asleep = [&](pid_t child) {
+    return activity_of(child).core == cores.back() && os::priority_of(child) > 0 &&
+           !activity_of(child).needs_cpu_or_disk;
+  };
+  for (int waits = 0; !is_asleep(overslept) && waits < 10'000; ++waits) std::this_thread::sleep_for(1ms);
+  statuses->at(0).sleeps_until = os::true_now() + 1h;
+  statuses->at(1).sleeps_until = os::true_now();
+  int status = -1;
+  ::waitpid(overslept, &status, 0);
+  EXPECT_EQ(status, 0);
+  rescue.finish();
+  EXPECT_EQ(::waitpid(punctual, nullptr, WNOHANG), 0);
+  ::kill(punctual, SIGKILL);
+  ::waitpid(punctual, nullptr, 0);
 }
 
 TEST(LoadWarningTimer, IsDueOnceForALastingLoadAndNotForABriefOne) {

@@ -313,7 +313,7 @@ function HostPanel({ host, source }: { host: Host; source: Resource<unknown> }) 
             "Widest clock bound": microseconds(host.clock_bound_us),
             "Clock offset": microseconds(host.clock_offset_us),
             "Failing disks": hasReports ? host.failing_disks : unknown,
-            "Busiest lane": host.busy_percent === null ? unknown : `${host.busy_percent}% busy`,
+            Load: host.busy_percent === null ? unknown : `${host.busy_percent}% busy`,
           }}
         />
         {may("engineer") && <Maintenance host={host} />}

@@ -152,7 +152,9 @@ class HostedController {
       thread.finish_wake();
       place(thread);
       const std::byte* next_record = shell_.next_record();
+      status_.sleeps_until.store(true_time(rest.until), std::memory_order_relaxed);
       sleep_through(rest);
+      status_.sleeps_until.store({}, std::memory_order_relaxed);
       pages.prefetch();
       __builtin_prefetch(next_record);
       for (const Region region : sealed_) prefetch_lines(region);

@@ -10,10 +10,11 @@
 namespace tidal {
 
 // It runs above the controllers, since it is needed most when they leave no time.
-ControllerWatch::ControllerWatch(std::vector<os::Core> own_cores, std::size_t controller_cores,
-                                 std::function<void(Instance)> kill)
-    : controller_cores_(controller_cores),
+ControllerWatch::ControllerWatch(std::vector<os::Core> own_cores, const std::vector<os::Core>& controller_cores,
+ Duration cycle,                                 std::function<void(Instance)> kill)
+    : controller_cores_(controller_cores.size()),
       kill_(std::move(kill)),
+      rescue_(own_cores.front(), controller_cores, cycle),
       thread_([this, on = std::move(own_cores)](const std::stop_token& stop) {
         os::pin_to(on);
         os::raise_to_real_time(os::watch_priority);
@@ -35,6 +36,7 @@ void ControllerWatch::watch(const CpuUse& planned) {
     slot.window = window;
     slot.status = &os::ControllerStatus::in(mapping.bytes());
     slot.status->grant = {static_cast<std::uint8_t>(planned.priority)};
+    rescue_.watch(*slot.status, slot.process);
   }
   controllers_.at(planned.controller).use = planned;
 }

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "os/shared_memory.hpp"
+#include "site/supervisor/core_rescue.hpp"
 #include "site/supervisor/cpu_budget.hpp"
 #include "site/supervisor/hang_timers.hpp"
 
@@ -26,14 +27,17 @@ class ControllerWatch {
   };
 
   // The watch runs on `own_cores`, and calls `kill` on its own thread.
-  ControllerWatch(std::vector<os::Core> own_cores, std::size_t controller_cores,
-                  std::function<void(Instance)> kill);
+  ControllerWatch(std::vector<os::Core> own_cores, const std::vector<os::Core>& controller_cores,
+ Duration cycle,                  std::function<void(Instance)> kill);
 
   // Watches the controller from now on, across restarts. Call it again when the plan changes.
   void watch(const CpuUse& planned);
   Slot& slot_of(Instance controller);  // one that is watched
 
-  void finish() { thread_ = {}; }
+  void finish() {
+    rescue_.finish();
+    thread_ = {};
+  }
 
   [[nodiscard]] int descriptor() const { return memory_.number(); }
 
@@ -57,6 +61,7 @@ class ControllerWatch {
   std::mutex mutex_;  // guards all that follows, but the thread
   std::deque<os::Mapping> mappings_;
   std::map<Instance, WatchedController> controllers_;
+  CoreRescue rescue_;
   TrueTime polled_at_;
   LoadWarningTimer warning_;
   std::condition_variable_any stopped_;

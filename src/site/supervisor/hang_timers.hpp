@@ -35,6 +35,8 @@ struct ProcessActivity {
   bool needs_cpu_or_disk = false;  // its first thread is using one, or waits for it
   Duration cpu_time{};
   bool needs_cpu = false;
+  bool is_stopped = false;  // by a signal
+  int core = -1;            // on which that thread last ran, or is waiting to
 };
 
 ProcessActivity activity_of(pid_t process);

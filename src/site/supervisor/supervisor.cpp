@@ -163,7 +163,7 @@ struct Supervisor::SupervisorState {
         ordinary_cores(pinned ? cores.housekeeping : os::allowed_cores()),
         recorder(launch.share.nodes(launch.schedule), launch.run, writer_name(launch.share),
                  launch.records_cap_bytes, ordinary_cores, if_unwritable(launch.share)),
-        watch(ordinary_cores, pinned ? cores.roaming.size() : ordinary_cores.size(),
+        watch(ordinary_cores, pinned ? cores.roaming : ordinary_cores, launch.schedule.config.timing.cycle,
               [this](Instance hung) {
                 if (const auto process = table.find(hung)) process->child->kill_as_hung();
               }) {

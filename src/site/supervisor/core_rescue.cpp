@@ -1,0 +1,66 @@
+#include "site/supervisor/core_rescue.hpp"
+
+#include <unistd.h>
+
+#include <csignal>
+#include <utility>
+
+#include "site/supervisor/hang_timers.hpp"
+
+namespace tidal {
+namespace {
+
+constexpr int looks_between_tries = 20;
+
+// About one core's. If more have overslept, the whole machine is short, and moves only add work.
+constexpr int most_moves_in_a_look = 64;
+
+}  // namespace
+
+CoreRescue::CoreRescue(os::Core own_core, std::vector<os::Core> roaming_cores, Duration cycle)
+    : roaming_cores_(std::move(roaming_cores)),
+      thread_([this, own_core, cycle](const std::stop_token& stop) {
+        if (roaming_cores_.size() < 2 || !os::raise_to_real_time(os::watch_priority)) return;
+        os::pin_to(own_core);
+        run(stop, cycle / 2);
+        os::leave_real_time();
+      }) {}
+
+void CoreRescue::watch(const os::ControllerStatus& status, const std::atomic<pid_t>& process) {
+  const std::scoped_lock lock{mutex_};
+  sleepers_.push_back({&status, &process});
+}
+
+void CoreRescue::run(const std::stop_token& stop, Duration period) {
+  while (!stop.stop_requested()) {
+    const TrueTime due = os::true_now() + period;
+    os::sleep_until(due);
+    // After a pause of the whole machine everyone has overslept.
+    if (const TrueTime now = os::true_now(); now - due < period) look(now);
+  }
+}
+
+void CoreRescue::look(TrueTime now) {
+  const std::scoped_lock lock{mutex_};
+  int moves = 0;
+  for (Sleeper& each : sleepers_) {
+    const TrueTime due = each.status->sleeps_until.load(std::memory_order_relaxed);
+    if (std::exchange(each.due, due) != due || due > now) each.looks_since_due = 0;
+    if (due > now || due == TrueTime{} || moves == most_moves_in_a_look) continue;
+    const pid_t process = *each.process;
+    if (each.looks_since_due++ % looks_between_tries != 1 || process == 0) continue;
+    move(process);
+    ++moves;
+  }
+}
+
+void CoreRescue::move(pid_t process) const {
+  const ProcessActivity activity = activity_of(process);
+  if (activity.is_stopped || os::priority_of(process) == 0) return;
+  std::vector<os::Core> others = roaming_cores_;
+  std::erase(others, activity.core);
+  os::pin_to(others, process);
+  ::tgkill(process, process, os::wake_signal);
+}
+
+}  // namespace tidal
