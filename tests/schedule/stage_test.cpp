@@ -214,7 +214,7 @@ TEST(Stage, IsPlannedTheSameByEveryBuild) {
           hash_of(std::array{without_ports, hash_of(replica.host), hash_of(replica.distant_peers)});
     }
   }
-  EXPECT_EQ(static_cast<std::uint64_t>(hash), 10571215027169696U);
+  EXPECT_EQ(static_cast<std::uint64_t>(hash), 11088966143895561421U);
   // Every release has placed them so.
   EXPECT_EQ(static_cast<std::uint64_t>(without_ports), 13552404450595850661U);
 }

@@ -63,7 +63,7 @@ class TwoNetworks : public testing::Test {
 TEST_F(TwoNetworks, EachCarryAFrameAndWhicheverCopyComesFirstIsDelivered) {
   const Traffic received_before = far.traffic();
   const std::uint64_t sent_before = near.traffic().sent;
-  for (const NetworkIndex first : {0, 1}) {
+  for (const NetworkIndex first : std::initializer_list<NetworkIndex>{0, 1}) {
     const Datagram frame = near.seal(0, {}, now);
     ASSERT_EQ(frame.routes().size(), 2U);
     EXPECT_EQ(frame.routes()[0].address, address);
@@ -77,7 +77,7 @@ TEST_F(TwoNetworks, EachCarryAFrameAndWhicheverCopyComesFirstIsDelivered) {
 }
 
 TEST_F(TwoNetworks, CarryNoThirdCopyOfAFrameThatOneWouldCarryTwice) {
-  for (const NetworkIndex networks : {1, 2}) {
+  for (const NetworkIndex networks : std::initializer_list<NetworkIndex>{1, 2}) {
     near = start(near_id, networks, networks);
     shake_hands();
     EXPECT_EQ(near.seal(0, {}, now).routes().size(), networks);
@@ -96,12 +96,12 @@ TEST_F(TwoNetworks, DeliverTheFirstFrameOfANewIncarnationOnce) {
   near.open(far.next_challenge(now).value().bytes, now);
   const Packet frame = from(near);
   EXPECT_NE(far.open(frame, now, 1), nullptr);
-  for (const NetworkIndex network : {0, 1, 0}) EXPECT_EQ(far.open(frame, now, network), nullptr);
+  for (const NetworkIndex network : std::initializer_list<NetworkIndex>{0, 1, 0}) EXPECT_EQ(far.open(frame, now, network), nullptr);
 }
 
 TEST_F(TwoNetworks, OneThatIsDeadIsNoticedAtBothEndsThoughOldFramesAreReplayedOnIt) {
   const Packet old = from(near);
-  for (const NetworkIndex network : {1, 0}) far.open(old, now, network);
+  for (const NetworkIndex network : std::initializer_list<NetworkIndex>{1, 0}) far.open(old, now, network);
   for (int cycle = 0; cycle < 100; ++cycle, now += 10ms) {
     far.open(old, now, 0);
     EXPECT_EQ(silence_after(from(near), 1), cycle > 50 ? 1 : 0) << cycle;
