@@ -55,6 +55,55 @@ TEST(SharedCores, LeaveNoFigureWithoutASampleAtZero) {
   EXPECT_TRUE(report.at("skew_unit_us_p999").is_number());
 }
 
+// Each host has one core, which its groups fill to two thirds. From 0.5 s on it has half its speed.
+Run on_halved_cores(TurbineId groups, TurbineId group_size, int for_ms, std::string_view more_events = "") {
+  Scenario scenario = scenario_with(
+      fmt::format(R"({{at_s = 0.5, do = "cpu_hog", target = "host:all", steal_percent = 50, for_ms = {}}}{})", for_ms, more_events),
+      {.turbines = groups * group_size, .duration_s = 2.5, .setpoints_per_s = 0});
+  scenario.array.turbines_per_station = scenario.array.turbines_per_controller = group_size;
+  const Duration per_group = scenario.timing.cycle * 2 / 3 / groups;
+  scenario.cores = {.count = 3, .wake = per_group / group_size, .receive = 1us, .send = 1us, .replica = per_group / group_size};
+  return play(scenario);
+}
+
+// For each turbine, how many commands it accepted in the run's last second.
+std::vector<std::int64_t> last_commands(const Run& run) {
+  std::vector<std::int64_t> counts;
+  const TrueTime end = run.report.run.judged_until.value();
+  for (const UnitEvidence& unit : run.evidence.units) {
+    counts.push_back(std::ranges::count_if(unit.commands, [&](const Recorded<CommandRecord>& each) {
+      return each.at > end - 1s && each.at <= end && each.verdict == Verdict::accepted && each.kind == CommandKind::control;
+    }));
+  }
+  return counts;
+}
+
+TEST(HostsThatAreTooSmall, ShedWholeGroupsFromTheHighest) {
+  const auto commands = last_commands(on_halved_cores(8, 5, 2000));
+  EXPECT_THAT(std::vector(commands.begin(), commands.begin() + 25), testing::Each(testing::Ge(98)));
+  EXPECT_THAT(std::vector(commands.end() - 5, commands.end()), testing::Each(testing::Le(5)));
+}
+
+TEST(HostsThatAreTooSmall, ShedTheHighestTurbinesOfGroupsOfOne) {
+  const auto commands = last_commands(on_halved_cores(100, 1, 2000));
+  EXPECT_THAT(std::vector(commands.begin(), commands.begin() + 65), testing::Each(testing::Ge(98)));
+  EXPECT_THAT(std::vector(commands.end() - 10, commands.end()), testing::Each(testing::Le(2)));
+}
+
+TEST(HostsThatAreTooSmall, ServeAllAgainOnceTheyHaveTheirCpuBack) {
+  const auto run = on_halved_cores(8, 5, 300);
+  EXPECT_THAT(last_commands(run), testing::Each(testing::Ge(99)));
+  EXPECT_TRUE(run.report.recovered()) << summarize(run);
+}
+
+// Otherwise each host would shed whichever groups had last been away there.
+TEST(HostsThatAreTooSmall, StillBringBackALowGroupThatWasPaused) {
+  const auto commands = last_commands(on_halved_cores(8, 5, 2000, R"(,
+      {at_s = 0.7, do = "pause", target = "follower:0", for_ms = 100},
+      {at_s = 1.3, do = "kill", target = "leader:0"})"));
+  EXPECT_THAT(std::vector(commands.begin(), commands.begin() + 5), testing::Each(testing::Ge(98)));
+}
+
 // Scales the costs, so that the calm array needs this share of its cores.
 Scenario loaded_to(double share) {
   Scenario scenario = resized(overload(), {.duration_s = 0.5});

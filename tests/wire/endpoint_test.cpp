@@ -274,14 +274,19 @@ TEST_F(AddressChange, IsIgnoredWhileTheOldMachineIsHeard) {
 }
 
 TEST_F(Link, DoesNotPassOnAFloodOfOldFrames) {
-  const Packet old = to_bob();
-  int challenges = 0;
-  for (int copy = 0; copy < 1000; ++copy) {
-    now += 10us;
-    bob_takes(old);
-    while (bob.next_challenge(now)) ++challenges;
-  }
-  EXPECT_EQ(challenges, 5);
+  std::vector<Packet> old(1000);
+  for (Packet& each : old) each = to_bob();
+  const auto challenges_for_all = [&] {
+    int challenges = 0;
+    for (const Packet& each : old) {
+      now += 10us;
+      bob_takes(each);
+      while (bob.next_challenge(now)) ++challenges;
+    }
+    return challenges;
+  };
+  EXPECT_EQ(challenges_for_all(), 5);
+  EXPECT_EQ(challenges_for_all(), 0);
 }
 
 TEST_F(Link, LeavesTheTimeHeldOutOfTheRoundTrip) {

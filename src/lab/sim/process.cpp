@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/schedule/precedence.hpp"
 #include "core/wire/header.hpp"
 #include "lab/scenario/scenario.hpp"
 #include "lab/sim/trace.hpp"
@@ -15,6 +16,8 @@ constexpr std::size_t socket_datagrams = 256;
 constexpr std::size_t gateway_socket_datagrams = 8192;
 
 constexpr std::uint32_t most_idle_turns = 100;
+
+LocalTime on_machine(TrueTime time) { return LocalTime{time.time_since_epoch()}; }
 
 }  // namespace
 
@@ -75,6 +78,11 @@ void SimulatedProcess::start_incarnation() {
   incarnation_ = Incarnation{env_.random.next() | 1U};
   effort_ = {};
   listen();
+  if (pool_ != nullptr) {
+    pace_.emplace(schedule().config.timing, units(), on_machine(env_.now()));
+    rest_ = {on_machine(env_.now())};
+    is_joining_ = true;
+  }
   boot(std::exchange(fate_, DiskFate::keep));
   schedule_step(LoopStep::wake, env_.now() + draw_between(env_.random, 100us, 3ms));
 }
@@ -114,6 +122,12 @@ void SimulatedProcess::set_drift(double ppm) {
   oscillator_.set_drift(env_.now(), ppm);
 }
 
+void SimulatedProcess::set_hog(const std::optional<verb::CpuHog>& hog) {
+  const double stolen = hog && pool_ != nullptr ? std::min(hog->steal_percent, 99.9) / 100 : 0;
+  slowdown_ = 1 / (1 - stolen);
+  hogged_ = hog && stolen == 0;
+}
+
 void SimulatedProcess::record_clock() {
   if (!is_alive()) return;
   for_each_unit([this](NodeId part) {
@@ -138,6 +152,7 @@ void SimulatedProcess::arrive(Packet& packet) {
   if (socket_.size() >= room && std::cmp_greater_equal(std::ranges::count_if(socket_, is_beside), room))
     return env_.network.recycle(packet);
   socket_.push_back({&packet, env_.now()});
+  if (pace_) return rest_.ends_at_datagram && step_ == LoopStep::wake ? interrupt() : void();
   if (wake_on_datagram_ && step_ == LoopStep::wake) interrupt();
   if (latest_alarm_ && step_ == LoopStep::wake && !woken_early_ && is_from_station(packet)) {
     latest_alarm_.reset();
@@ -176,21 +191,50 @@ void SimulatedProcess::handle(std::uint64_t token) {
   if (token != step_token_) return;
   if (pool_ != nullptr && !has_core_) {
     woken_early_ = true;  // it is awake, so that no input can wake it again
-    return pool_->ask(*this, id().unit);
+    return ask_for_core();
   }
   switch (step_) {
-    case LoopStep::wake: return drain_socket();
+    case LoopStep::wake: return pace_ ? end_rest() : drain_socket();
     case LoopStep::advance: return advance_node();
+    case LoopStep::rest: return rest();
     case LoopStep::seal: return seal_next();
     case LoopStep::send: return send_sealed();
   }
 }
 
+int SimulatedProcess::precedence() const {
+  const bool goes_last = is_joining_ || pace_->is_behind();
+  return goes_last ? precedence_levels : precedence_of(schedule(), id().unit);
+}
+
+void SimulatedProcess::ask_for_core() {
+  asked_with_ = precedence();
+  pool_->ask(*this, asked_with_);
+}
+
+// Only once it runs can it see that it is behind, and give way.
+void SimulatedProcess::end_rest() {
+  pace_->note_rest_ended(rest_.until, on_machine(env_.now()));
+  if (precedence() == asked_with_) return drain_socket();
+  leave_core();
+  work_left_ = 0ns;
+  ask_for_core();
+}
+
+void SimulatedProcess::rest() {
+  rest_ = pace_->plan_rest(on_machine(env_.now()), /*is_flooded=*/false);
+  woken_early_ = rest_.ends_at_datagram && !socket_.empty();
+  const TrueTime until{rest_.until.time_since_epoch()};
+  const bool at_once = woken_early_ || until <= env_.now();
+  woken_early_ = at_once;
+  if (!at_once) leave_core();
+  schedule_step(LoopStep::wake, at_once ? env_.now() + 1us : until + draw_lateness());
+}
+
 void SimulatedProcess::on_core() {
   has_core_ = true;
-  if (work_left_) return schedule_step(step_, env_.now() + *std::exchange(work_left_, std::nullopt));
-  Duration work = draw_cost(env_.scenario.cores.wake);
-  work += draw_units_cost();
+  const Duration work = work_left_ ? *work_left_ : draw_cost(env_.scenario.cores.wake);
+  work_left_.reset();
   schedule_step(step_, env_.now() + work);
 }
 
@@ -207,14 +251,7 @@ void SimulatedProcess::leave_core() {
 }
 
 Duration SimulatedProcess::draw_cost(Duration mean) {
-  return draw_between(env_.random, mean / 2, mean * 3 / 2);
-}
-
-// The cost of a wake covers one replica.
-Duration SimulatedProcess::draw_units_cost() {
-  const auto further = static_cast<std::int64_t>(units()) - 1;
-  return further > 0 && step_ == LoopStep::wake ? draw_cost(env_.scenario.cores.replica * further)
-                                                : 0ns;
+  return duration_cast<Duration>(slowdown_ * draw_between(env_.random, mean / 2, mean * 3 / 2));
 }
 
 std::size_t SimulatedProcess::units() const { return schedule().units[id().unit].group.size; }
@@ -231,9 +268,18 @@ void SimulatedProcess::drain_socket() {
   if (!socket_.empty()) idle_turns_ = 0;
   for (const QueuedDatagram& each : socket_) receive(each.packet->bytes(), oscillator_.read(each.arrived), each.packet->network);
   const int datagrams = static_cast<int>(socket_.size());
-  const Duration work =
-      pool_ != nullptr ? draw_cost(env_.scenario.cores.receive * datagrams) : 2us * (1 + datagrams);
+  Duration work = 2us * (1 + datagrams);
+  if (pace_) {
+    for (const QueuedDatagram& each : socket_) {
+      if (is_from_station(*each.packet)) pace_->note_sample(on_machine(each.arrived));
+    }
+    work = draw_cost(env_.scenario.cores.receive * datagrams);
+  }
   clear_socket();
+  if (!pace_) return schedule_step(LoopStep::advance, env_.now() + work);
+  if (pace_->due() > on_machine(env_.now() + work)) return schedule_step(LoopStep::rest, env_.now() + work);
+  // The cost of a wake covers one replica.
+  work += draw_cost(env_.scenario.cores.replica * static_cast<std::int64_t>(units() - 1));
   schedule_step(LoopStep::advance, env_.now() + work);
 }
 
@@ -306,12 +352,16 @@ void SimulatedProcess::release_held_frames(bool is_synced) {
 void SimulatedProcess::sleep() {
   on_frames_sealed();
   record_log_entries();
+  if (pace_) {
+    is_joining_ = is_joining_ && is_catching_up();
+    pace_->finish_wake({on_machine(alarm_), false, on_machine(latest_alarm_.value_or(alarm_))}, on_machine(env_.now()));
+    return rest();
+  }
   woken_early_ = interrupted_ || (wake_on_datagram_ && !socket_.empty());
   const auto is_sample = [this](const QueuedDatagram& each) { return is_from_station(*each.packet); };
   if (latest_alarm_ && std::ranges::any_of(socket_, is_sample)) latest_alarm_.reset();
   const TrueTime alarm = latest_alarm_.value_or(alarm_);
   const bool at_once = woken_early_ || alarm <= env_.now();
-  if (!at_once) leave_core();
   schedule_step(LoopStep::wake, at_once ? env_.now() + 1us : on_tick(alarm) + draw_lateness());
 }
 

@@ -8,6 +8,7 @@
 #include <stdexcept>
 
 #include "core/clock/node.hpp"
+#include "core/group/controller_pace.hpp"
 #include "lab/sim/core_pool.hpp"
 #include "lab/sim/environment.hpp"
 #include "os/clocks.hpp"
@@ -33,6 +34,7 @@ class SimulatedProcess : public PacketReceiver, private EventHandler, private Co
   [[nodiscard]] bool has_new_plan() const { return has_new_plan_; }
 
   // From now on it works only while it has one of these cores, and pays the scenario's costs there.
+  // It then keeps the production ControllerPace, and has the priorities of a real controller.
   void share(CorePool& pool) { pool_ = &pool; }
 
   void start(DiskFate disk);
@@ -45,7 +47,8 @@ class SimulatedProcess : public PacketReceiver, private EventHandler, private Co
 
   void step_clock(Duration step) { oscillator_.step(step); }
   void set_drift(double ppm);
-  void set_hog(bool hogged) { hogged_ = hogged; }
+  // On shared cores, a hog that steals a share of them makes all the work take longer.
+  void set_hog(const std::optional<verb::CpuHog>& hog);
 
   void set_row_loss(TurbineId unit, double percent);
 
@@ -61,7 +64,7 @@ class SimulatedProcess : public PacketReceiver, private EventHandler, private Co
   [[nodiscard]] LocalTime local_now() const { return oscillator_.read(env_.now()); }
 
  protected:
-  enum class LoopStep : std::uint8_t { wake, advance, seal, send };
+  enum class LoopStep : std::uint8_t { wake, advance, seal, send, rest };
 
   using UnitVisitor = std::function<void(NodeId part)>;
 
@@ -74,6 +77,7 @@ class SimulatedProcess : public PacketReceiver, private EventHandler, private Co
   virtual Wake advance(LocalTime now) = 0;
   virtual std::optional<Datagram> transmit(LocalTime now) = 0;
   virtual void on_frames_sealed() {}
+  [[nodiscard]] virtual bool is_catching_up() const { return false; }
   virtual void record_log_entries() = 0;
   virtual void for_each_unit(const UnitVisitor& /*visit*/) const {}
   virtual void prefetch_node(LoopStep /*next*/) const {}  // only while it is alive
@@ -134,7 +138,10 @@ class SimulatedProcess : public PacketReceiver, private EventHandler, private Co
   void on_preempted() final;
   void leave_core();
   Duration draw_cost(Duration mean);
-  Duration draw_units_cost();
+  [[nodiscard]] int precedence() const;
+  void ask_for_core();
+  void end_rest();
+  void rest();
   [[nodiscard]] std::size_t units() const;
   void schedule_step(LoopStep step, TrueTime time);
   void drain_socket();
@@ -169,6 +176,11 @@ class SimulatedProcess : public PacketReceiver, private EventHandler, private Co
   bool hogged_ = false;
   bool has_core_ = false;
   CorePool* pool_ = nullptr;  // null if it has a core to itself
+  std::optional<ControllerPace> pace_;  // these six only with a pool
+  ControllerPace::Rest rest_;
+  int asked_with_ = 0;  // the precedence
+  bool is_joining_ = true;
+  double slowdown_ = 1;
   std::optional<Duration> work_left_;  // before its next step, while it is preempted
   Formats installed_;
   std::uint32_t idle_turns_ = 0;

@@ -62,7 +62,7 @@ class SimulatedArray final : public Executor {
     station_of(turbine).set_sensor(turbine, fault);
   }
   void set_hog(Instance instance, std::optional<verb::CpuHog> hog) override {
-    process(instance).set_hog(hog.has_value());
+    process(instance).set_hog(hog);
   }
   void set_garbage(Instance instance, GarbageRates per_s) override {
     env_.network.set_garbage(instance, per_s);
