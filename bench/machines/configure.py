@@ -15,7 +15,7 @@ def main():
     parser.add_argument("--turbines", type=int, required=True)
     parser.add_argument("--cycle-ms", type=int, required=True)
     parser.add_argument("--turbines-per-station", type=int, default=1)
-    parser.add_argument("--turbines-per-controller", type=int, default=1)
+    parser.add_argument("--turbines-per-controller", type=int)
     parser.add_argument("--horizon-cycles", type=int, default=0)
     parser.add_argument("--data", required=True, help="each machine's data folder")
     for machines in ("--hosts", "--plants", "--gateways"):
@@ -25,7 +25,7 @@ def main():
     flags = parser.parse_args()
 
     print(f"turbines = {flags.turbines}\nspare_after_s = {flags.spare_after_s}")
-    if flags.turbines_per_controller > 1:  # an earlier release would refuse the key
+    if flags.turbines_per_controller:  # an earlier release would refuse the key
         print(f"turbines_per_controller = {flags.turbines_per_controller}")
     print(f"turbines_per_station = {flags.turbines_per_station}\n")
     print(f"{timing(flags.cycle_ms)}horizon_cycles = {flags.horizon_cycles}\n")

@@ -376,6 +376,14 @@ std::string to_toml(const SiteConfig& config) {
   return text_of(root) + to_toml(config.array.types);
 }
 
+bool states_group_size(std::string_view text) {
+  return TomlTable::parse(text, "config").has("turbines_per_controller");
+}
+
+std::string with_group_size(std::string_view text, TurbineId size) {
+  return fmt::format("turbines_per_controller = {}  # the size of a group\n{}", size, text);
+}
+
 std::string last_stage_toml(const ArrayConfig& config) {
   const Stage stage = last_stage(config);
   std::string text =

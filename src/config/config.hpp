@@ -54,8 +54,14 @@ std::filesystem::path config_file_in(const std::filesystem::path& folder);
 
 std::string to_toml(const SiteConfig& config);
 
-// These two edit a config file as text, so that its comments survive.
+// Whether a config has `turbines_per_controller`. Those of earlier releases lack it, and so one
+// that does is read as having groups of one. Throws InputError.
+bool states_group_size(std::string_view text);
+
+// These three edit a config file as text, so that its comments survive.
 //
+// The text of a config that stated no size of group, with this one.
+std::string with_group_size(std::string_view text, TurbineId size);
 // The text to append to the file to begin the config's last stage.
 std::string last_stage_toml(const ArrayConfig& config);
 // The file's text once that stage's replicas have moved.

@@ -262,6 +262,16 @@ bool has_same_links(const std::string& copy, const ArrayConfig& config) {
   }
 }
 
+// A config that states no size of group may be that of a site from before there were groups. It is
+// a new site's only if nothing shows that it has ever been given keys.
+std::string with_group_size_stated(const fs::path& site, const std::string& text) {
+  const SiteConfig config = parse_config(text, site / site_config_name);
+  if (states_group_size(text)) return text;
+  const bool is_new = config.files.site_id == 0 && config.array.earlier_stages.empty() &&
+                      addresses_with_folders(site).empty() && !exists(site / site_key_file_name);
+  return with_group_size(text, is_new ? default_group_size(config.array.turbines_per_station) : 1);
+}
+
 }  // namespace
 
 std::uint32_t random_site_id() {
@@ -279,11 +289,13 @@ std::string commented_config(const NewSite& new_site) {
                                                             {"[[plant]]", new_site.plants},
                                                             {"[[gateway]]", new_site.gateways}};
   std::vector<std::string> spares = new_site.spares;
+  const TurbineId group_size =
+      new_site.turbines_per_controller.value_or(default_group_size(new_site.turbines_per_station));
   std::string text;
   for (std::string paragraph : paragraphs_of(example)) {
     set(paragraph, "turbines", std::to_string(new_site.turbines));
     set(paragraph, "turbines_per_station", std::to_string(new_site.turbines_per_station));
-    set(paragraph, "turbines_per_controller", std::to_string(new_site.turbines_per_controller));
+    set(paragraph, "turbines_per_controller", std::to_string(group_size));
     set(paragraph, "data", in_quotes(new_site.data));
     set(paragraph, "site_id", std::to_string(new_site.id));
     const std::size_t start = paragraph.find("\n[[");
@@ -325,7 +337,8 @@ WrittenSite init_site(const fs::path& site, const std::optional<NewSite>& new_si
                  : "does not exist; to begin a site, give --turbines and its machines";
     throw InputError(fmt::format("{} {}", file.string(), trouble));
   }
-  const std::string text = new_site ? commented_config(*new_site) : read_text_file(file);
+  const std::string typed = new_site ? commented_config(*new_site) : read_text_file(file);
+  const std::string text = with_group_size_stated(site, typed);
   const SiteConfig config = parse_config(text, file);
   const Schedule schedule = plan(config.array);
 
@@ -352,6 +365,7 @@ WrittenSite init_site(const fs::path& site, const std::optional<NewSite>& new_si
   }
   require_sound_maps(site, schedule, config.is_real, Share::entire(schedule.config),
                      MissingMaps::allowed);
+  if (text != typed) write_private_file(file, text);
   write_keyrings(site, schedule, site_keys_of(site));
   written.schedule_changed = deployed && takes_a_stop(*deployed, schedule.config);
   if (deployed) {

@@ -31,8 +31,8 @@ struct NewSite {
   std::vector<std::string> spares;  // like hosts, and numbered after them
   std::uint32_t id = random_site_id();
   TurbineId turbines_per_station = 1;
-  TurbineId turbines_per_controller = 1;
-  bool is_real = false;  // every plant
+  std::optional<TurbineId> turbines_per_controller{};  // by default, as many as a station allows
+  bool is_real = false;                                // every plant
 };
 
 // A new site's config: deploy/array.toml with its comments, and the site's machines filled in.

@@ -33,6 +33,18 @@ TEST(ScenarioFile, EveryShippedScenarioIsPlannableAndWritesBackTheSame) {
   EXPECT_GT(kept, 20);
 }
 
+TEST(ScenarioFile, AGroupIsAsLargeAsItsStationAllowsUnlessTheScenarioChooses) {
+  const auto size_with = [](const std::string& keys) {
+    const std::string head = "name = 'x'\nduration_s = 1\n[array]\nturbines = 99\nhosts = 3\n";
+    const Scenario read = parse_scenario(head + keys, "x");
+    return parse_scenario(to_toml(read), "x").array.turbines_per_controller;
+  };
+  EXPECT_EQ(size_with(""), 1);
+  EXPECT_EQ(size_with("turbines_per_station = 8"), 8);
+  EXPECT_EQ(size_with("turbines_per_station = 60"), 50);
+  EXPECT_EQ(size_with("turbines_per_station = 8\nturbines_per_controller = 1"), 1);
+}
+
 TEST(ScenarioFile, TheDocumentedDefaultsAreTheDefaults) {
   const std::string page = read_text_file(source / "docs/scenarios.md");
   const std::size_t from = page.find("name = ");

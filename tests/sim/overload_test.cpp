@@ -25,7 +25,7 @@ TEST(SharedCores, StopEveryTurbineWithinFiveCyclesOfLosingTwoHosts) {
   const auto run = play(parse_scenario(R"(
       seed = 2
       duration_s = 1.2
-      array = { turbines = 200, hosts = 3, turbines_per_station = 25 }
+      array = { turbines = 200, hosts = 3, turbines_per_station = 25, turbines_per_controller = 1 }
       timing = { horizon_cycles = 3 }
       cores = { count = 3, wake_us = 15 }
       event = [{ at_s = 0.2, do = "kill", target = "host:0" },

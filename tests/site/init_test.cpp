@@ -140,6 +140,43 @@ TEST_F(ARealSite, HasTheDoctorFindABadOrMissingMap) {
   EXPECT_THAT(doctor, ThrowsMessage<InputError>(HasSubstr("maps/1.toml")));
 }
 
+TEST_F(Init, ANewSiteHasTheLargestGroupsThatItsStationsAllowUnlessItChooses) {
+  int count = 0;
+  const auto size_of = [&](TurbineId station, std::optional<TurbineId> chosen) {
+    NewSite wanted = new_site_;
+    wanted.turbines_per_station = station;
+    wanted.turbines_per_controller = chosen;
+    const fs::path site = scratch_ / std::to_string(++count);
+    init_site(site, wanted);
+    return read_config(site / "array.toml").array.turbines_per_controller;
+  };
+  EXPECT_EQ(size_of(1, {}), 1);
+  EXPECT_EQ(size_of(4, {}), 4);
+  EXPECT_EQ(size_of(60, {}), 50);
+  EXPECT_EQ(size_of(4, 1), 1);
+}
+
+TEST_F(Init, AConfigWithNoSizeOfGroupGetsTheDefaultOnlyIfItsSiteHasNeverHadKeys) {
+  SiteConfig config{loopback_config(8, 3)};
+  config.array.turbines_per_station = 4;
+  const auto size_written = [&](const fs::path& site) {
+    std::string text = to_toml(config);
+    const std::string line = "turbines_per_controller = 1\n";
+    fs::create_directories(site);
+    write_private_file(site / "array.toml", text.erase(text.find(line), line.size()));
+    const WrittenSite written = init_site(site, std::nullopt);
+    text = read_text_file(site / "array.toml");
+    EXPECT_TRUE(states_group_size(text));
+    EXPECT_EQ(read_text_file(machine_folder(site, written.machines[0]) / "array.toml"), text);
+    return parse_config(text).array.turbines_per_controller;
+  };
+  EXPECT_EQ(size_written(scratch_ / "new"), 4);
+  fs::remove_all(scratch_ / "new/machines");
+  EXPECT_EQ(size_written(scratch_ / "new"), 1);
+  config.files.site_id = 7;
+  EXPECT_EQ(size_written(scratch_ / "drawn"), 1);
+}
+
 TEST_F(Init, ASiteOnTwoNetworksCanBeReachedOverEither) {
   const fs::path site = scratch_ / "wired";
   init_site(site,

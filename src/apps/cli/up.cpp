@@ -11,6 +11,7 @@
 #include "apps/cli/wiring_flags.hpp"
 #include "client/client.hpp"
 #include "client/terminal.hpp"
+#include "config/toml_table.hpp"
 #include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "core/schedule/stage.hpp"
@@ -54,6 +55,11 @@ struct UpOptions {
   WiringFlags wiring;
   bool no_names = false;
 };
+
+bool has_disks(const fs::path& folder) {
+  std::error_code absent;
+  return exists(folder / up_config_name, absent) && exists(folder / SiteFiles{}.data, absent);
+}
 
 // Twelve turbines leave a core mostly idle. With 32 cores, the entire array fits.
 ArrayConfig fitted_config(const UpOptions& options) {
@@ -100,6 +106,21 @@ SiteConfig with_stages_of(const ArrayConfig& last, SiteConfig site) {
   return site;
 }
 
+// Unless the size of a group is given, a folder that has run keeps the one that its disks have.
+TurbineId implied_group_size(const fs::path& folder, TurbineId turbines_per_station) {
+  if (!has_disks(folder)) return default_group_size(turbines_per_station);
+  const ArrayConfig last = read_config(folder / up_config_name).array;
+  return std::min(last.turbines_per_controller, turbines_per_station);
+}
+
+SiteConfig given_config(const fs::path& file, const fs::path& folder) {
+  const std::string text = read_text_file(file);
+  SiteConfig site = parse_config(text, file);
+  if (states_group_size(text)) return site;
+  site.array.turbines_per_controller = implied_group_size(folder, site.array.turbines_per_station);
+  return site;
+}
+
 // Once an array has grown or shrunk, its disks fit only a config that lists those stages. Nothing
 // else is kept from the last run, whose flags may have allowed what this one's do not.
 SiteConfig config_to_run(const UpOptions& options) {
@@ -110,7 +131,7 @@ SiteConfig config_to_run(const UpOptions& options) {
                                last.array.turbines_per_controller};
       SiteConfig site =
           options.config
-              ? with_stages_of(last.array, read_config(*options.config))
+              ? with_stages_of(last.array, given_config(*options.config, options.folder))
               : SiteConfig{with_settings(last.array,
                                          wiring.applied_to(loopback_config(1, replicas_per_unit))),
                            {},
@@ -120,8 +141,10 @@ SiteConfig config_to_run(const UpOptions& options) {
       return site;
     }
   }
-  if (options.config) return read_config(*options.config);
+  if (options.config) return given_config(*options.config, options.folder);
   SiteConfig site{fitted_config(options)};
+  site.array.turbines_per_controller = options.wiring.turbines_per_controller.value_or(
+      implied_group_size(options.folder, site.array.turbines_per_station));
   if (!options.no_names) site.names = demo_names(site.array.turbines, site.array.hosts.size());
   return site;
 }
@@ -140,10 +163,8 @@ std::vector<GatewayConfig> last_gateways(const fs::path& folder) {
 }
 
 void require_same_placement(const fs::path& folder, const ArrayConfig& config) {
-  const fs::path file = folder / up_config_name;
-  std::error_code absent;
-  if (!fs::exists(file, absent) || !fs::exists(folder / SiteFiles{}.data, absent)) return;
-  const ArrayConfig last = read_config(file).array;
+  if (!has_disks(folder)) return;
+  const ArrayConfig last = read_config(folder / up_config_name).array;
   require_same_groups(last, config);
   if (keeps_placement(last, config)) return;
   throw InputError(fmt::format(

@@ -9,12 +9,19 @@
 //   4. choose whose clocks each controller reads (distant_peers.hpp)
 #pragma once
 
+#include <algorithm>
+
 #include <cstddef>
 #include <vector>
 
 #include "core/schedule/schedule.hpp"
 
 namespace tidal {
+
+// The `turbines_per_controller` of a new array for which nobody has chosen one.
+constexpr TurbineId default_group_size(TurbineId turbines_per_station) {
+  return std::min<TurbineId>(turbines_per_station, limits::units_per_group);
+}
 
 // Plans each stage of the config from the one before. Throws InputError unless the result passes
 // the verifier.

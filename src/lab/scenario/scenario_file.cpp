@@ -43,6 +43,7 @@ void describe(Form& form, ArraySize& array) {
   form.integer("gateways", array.gateways, 1, limits::gateways);
   form.integer("networks", array.networks, 1, most_networks);
   form.integer("turbines_per_station", array.turbines_per_station, 1, limits::turbines);
+  form.by_default(array.turbines_per_controller, default_group_size(array.turbines_per_station));
   form.integer("turbines_per_controller", array.turbines_per_controller, 1,
                limits::units_per_group);
   form.flag("whole_gateways", array.whole_gateways);
@@ -305,7 +306,7 @@ class ScenarioReader {
   }
 
   // For a default that follows from a key above.
-  static void by_default(Duration& value, Duration implied) { value = implied; }
+  static void by_default(auto& value, auto implied) { value = implied; }
 
   void text(Key key, std::string& value) { value = table_.text(key, value); }
   void flag(Key key, bool& value) { value = table_.boolean(key, value); }
@@ -363,7 +364,7 @@ class ScenarioReader {
 class ScenarioWriter {
  public:
   static void require(Key /*key*/) {}
-  static void by_default(Duration /*value*/, Duration /*implied*/) {}
+  static void by_default(auto /*value*/, auto /*implied*/) {}
   static bool present(Key /*key*/, const auto& value) { return value.has_value(); }
 
   void text(Key key, std::string_view value) { line(key, value); }

@@ -312,7 +312,7 @@ class Site(Array):
         self.addresses[PLANT] = f"{self._network}.9.1"
         words = ["init", self.site, "--turbines", str(turbines), "--data", "data"]
         words += ["--turbines-per-station", str(turbines_per_station)] * (turbines_per_station > 1)
-        if turbines_per_controller > 1:
+        if turbines_per_station > 1:  # an earlier release would refuse the flag
             words += ["--turbines-per-controller", str(turbines_per_controller)]
         for number in range(hosts, hosts + spares):
             self.give_address(("host", number))
