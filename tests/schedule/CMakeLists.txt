@@ -10,6 +10,8 @@ function(plan_command_test name flags expected)
 endfunction()
 
 plan_command_test(TakesTwoFlags "--turbines 4 --hosts 3 --json" "\"units\":.*exit 0")
+plan_command_test(GroupsAStation "--turbines 60 --hosts 3 --turbines-per-station 60"
+                  "groups 2 of up to 50.*exit 0")
 plan_command_test(TakesAConfig "--config deploy/array.toml" "verified.*exit 0")
 plan_command_test(RefusesABadFlag "--turbines 4 --hosts 2" "--hosts.*exit 2")
 plan_command_test(RefusesABadConfig "--config Makefile" "Makefile:.*not valid TOML.*exit 2")
