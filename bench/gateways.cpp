@@ -36,12 +36,9 @@ class StandInReplicas {
         const Instance self = schedule.planned({turbine, index});
         const auto address = os::PortAddress::of(self, schedule);
         const std::vector<Peer> peers = peers_of(self, schedule, keyring);
-        StandInLane& lane = lanes_.try_emplace(address.first, address).first->second;
-        lane.port.links().relink(self.node, peers);
         const LinksStart start{self.node, Incarnation{1}, schedule.timing_fingerprint,
                                schedule.config.timing.cycle};
-        lane.replicas.try_emplace(
-            self.node, StandIn{{start, peers}, {self.node, turbine, start.incarnation, peers}});
+        replicas_.emplace_back(start, peers, address);
       }
     }
     thread_ = std::jthread{std::bind_front(&StandInReplicas::run, this)};
@@ -55,16 +52,14 @@ class StandInReplicas {
 
  private:
   struct StandIn {
+    StandIn(const LinksStart& start, std::span<const Peer> peers, const os::PortAddress& address)
+        : id(start.self), port(address, 1, nullptr), node(start, peers), links(id, id.unit, start.incarnation, peers) {}
+
+    NodeId id;
+    os::Port port;
     NodeLinks node;
     UnitLinks links;
     std::vector<std::pair<NodeId, RequestId>> unanswered;  // with the gateway that asked
-  };
-
-  struct StandInLane {
-    explicit StandInLane(const os::PortAddress& address) : port(address, 100, nullptr) {}
-
-    os::Port port;
-    std::map<NodeId, StandIn> replicas;
   };
 
   struct StandInUnit {
@@ -72,27 +67,28 @@ class StandInReplicas {
     std::map<RequestId, Answer> answers;
   };
 
-  // Lanes take their turns evenly through the cycle.
+  // The replicas take their turns in batches, evenly through the cycle.
   void run(const std::stop_token& stop) {
     const Duration length = schedule_.config.timing.cycle;
     while (!stop.stop_requested()) {
       const std::int64_t count = (os::true_now().time_since_epoch() + length / 2) / length;
       cycle_ = std::max(cycle_ + 1, Cycle{} + count);
-      TrueTime turn{length * (cycle_ - Cycle{})};
-      for (auto& [address, lane] : lanes_) {
-        os::sleep_until(std::exchange(turn, turn + length / std::ssize(lanes_)));
-        lane.port.read(inboxes_, SIZE_MAX,
-                       [this, &replicas = lane.replicas](const UnpackedFrame& frame, TrueTime at) {
-                         receive(replicas.at(frame.to), frame, at);
-                       });
-        for (auto& [id, replica] : lane.replicas) speak(id, replica, lane.port);
-        lane.port.flush();
+      const TrueTime start{length * (cycle_ - Cycle{})};
+      constexpr std::int64_t batch = 50;
+      for (std::int64_t nth = 0; nth < std::ssize(replicas_); ++nth) {
+        if (nth % batch == 0) os::sleep_until(start + length * nth / std::ssize(replicas_));
+        StandIn& replica = replicas_[nth];
+        replica.port.read(inboxes_, SIZE_MAX, [&](const os::ReceivedDatagram& datagram, NetworkIndex) {
+          receive(replica, datagram.bytes, datagram.at);
+          return true;
+        });
+        speak(replica);
       }
     }
   }
 
-  void receive(StandIn& replica, const UnpackedFrame& frame, TrueTime at) {
-    if (replica.node.open(frame.bytes, os::machine_time(at)) == nullptr) return;
+  void receive(StandIn& replica, Bytes frame, TrueTime at) {
+    if (replica.node.open(frame, os::machine_time(at)) == nullptr) return;
     while (Row* row = replica.node.next_row()) {
       if (replica.links.admit(*row, os::machine_time(at), replica.node)) agree(replica, *row, at);
     }
@@ -114,7 +110,8 @@ class StandInReplicas {
     newest.setpoints = with({newest.setpoints}, request->change).setpoints;
   }
 
-  void speak(NodeId self, StandIn& replica, os::Port& port) {
+  void speak(StandIn& replica) {
+    const NodeId self = replica.id;
     const TrueTime now = os::true_now();
     const auto send = [&](NodeId to, const Message& message) {
       replica.node.post(std::array{replica.links.node_of(to)}, self.unit, replica.links.head(),
@@ -137,7 +134,7 @@ class StandInReplicas {
     const std::int64_t turn = (cycle_ - Cycle{}) + self.unit + std::int64_t{3} * self.index;
     if (turn % limits::report_period_cycles == 0) send_to_gateways(report_of(unit));
     while (const auto frame = replica.node.transmit(os::machine_time(now))) {
-      port.put(self, *frame, now);
+      replica.port.send(self, *frame);
     }
   }
 
@@ -162,7 +159,7 @@ class StandInReplicas {
 
   const Schedule& schedule_;
   std::vector<StandInUnit> units_;
-  std::map<Address, StandInLane> lanes_;
+  std::deque<StandIn> replicas_;
   std::map<RequestId, TrueTime> reached_;
   os::Inboxes inboxes_;
   Cycle cycle_;

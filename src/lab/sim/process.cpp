@@ -227,7 +227,8 @@ void SimulatedProcess::rest() {
   const TrueTime until{rest_.until.time_since_epoch()};
   const bool at_once = woken_early_ || until <= env_.now();
   woken_early_ = at_once;
-  if (!at_once) leave_core();
+  leave_core();
+  if (at_once) work_left_ = 0ns;
   schedule_step(LoopStep::wake, at_once ? env_.now() + 1us : until + draw_lateness());
 }
 
@@ -266,6 +267,7 @@ void SimulatedProcess::drain_socket() {
     relink();
   }
   if (!socket_.empty()) idle_turns_ = 0;
+  const std::uint64_t delivered_before = pace_ ? traffic()->delivered : 0;
   for (const QueuedDatagram& each : socket_) receive(each.packet->bytes(), oscillator_.read(each.arrived), each.packet->network);
   const int datagrams = static_cast<int>(socket_.size());
   Duration work = 2us * (1 + datagrams);
@@ -273,11 +275,13 @@ void SimulatedProcess::drain_socket() {
     for (const QueuedDatagram& each : socket_) {
       if (is_from_station(*each.packet)) pace_->note_sample(on_machine(each.arrived));
     }
-    work = draw_cost(env_.scenario.cores.receive * datagrams);
+    const auto frames = static_cast<std::int64_t>(traffic()->delivered - delivered_before);
+    work = draw_cost(env_.scenario.cores.receive * frames);
   }
   clear_socket();
   if (!pace_) return schedule_step(LoopStep::advance, env_.now() + work);
   if (pace_->due() > on_machine(env_.now() + work)) return schedule_step(LoopStep::rest, env_.now() + work);
+  if (units() > 1 && asked_with_ < precedence_levels) pool_->shield(*this);
   // The cost of a wake covers one replica.
   work += draw_cost(env_.scenario.cores.replica * static_cast<std::int64_t>(units() - 1));
   schedule_step(LoopStep::advance, env_.now() + work);
