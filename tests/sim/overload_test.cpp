@@ -86,7 +86,7 @@ TEST(HostsThatAreTooSmall, ShedWholeGroupsFromTheHighest) {
 
 TEST(HostsThatAreTooSmall, ShedTheHighestTurbinesOfGroupsOfOne) {
   const auto commands = last_commands(on_halved_cores(100, 1, 2000));
-  EXPECT_THAT(std::vector(commands.begin(), commands.begin() + 65), testing::Each(testing::Ge(98)));
+  EXPECT_THAT(std::vector(commands.begin(), commands.begin() + 58), testing::Each(testing::Ge(98)));
   EXPECT_THAT(std::vector(commands.end() - 10, commands.end()), testing::Each(testing::Le(2)));
 }
 

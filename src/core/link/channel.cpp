@@ -15,7 +15,9 @@ constexpr int saved_cycles_elsewhere = limits::report_period_cycles;
 constexpr std::uint8_t longest_turn_rounds = 32;
 constexpr std::int64_t cycles_per_search_turn = 4;  // for reports, an offer and votes
 
-constexpr std::uint64_t most_rush_frames = 80;  // that fits a controller's socket
+constexpr std::uint64_t first_rush_frames = 16;
+constexpr std::uint64_t rush_growth = 4;
+constexpr std::uint64_t most_rush_frames = 160;  // that fits a controller's socket
 
 constexpr std::int64_t cycles_to_remember_loss = 3000;
 
@@ -236,16 +238,17 @@ std::optional<FilledFrame> Channel::next_search(const Sending& sending, PayloadR
 // congested link waits for the backlog's own acknowledgement.
 //
 // A turbine that gets no commands latches its stop unless its replicas catch up in time. Such
-// backlogs draw on the reserve, for twice as many frames as have just been seen to arrive before
-// the controller's wake. So they speed up only as far as the network is faster than the budget.
+// backlogs draw on the reserve: at first for a few frames, and then for a multiple of those that have
+// just been seen to arrive before the controller's wake. So they speed up only as far as the network is faster than the budget.
 void Channel::pace_backlogs(const Sending& sending) {
   const std::uint64_t acknowledged = sending.references->sent.newest_acknowledged();
   const bool is_congested = room(sending.now) == LinkRoom::congested;
   if (acknowledged < before_transfers_ + (is_congested ? transfer_frames_ : 0))
     return drop(RowClass::transfer, sending);
   const std::uint64_t arrived = acknowledged - before_transfers_;
-  if (has_urgent_backlog_ && !is_congested && arrived <= transfer_frames_)
-    rush_frames_ = static_cast<std::uint8_t>(std::min(2 * arrived, most_rush_frames));
+  const std::uint64_t window = arrived <= transfer_frames_ ? rush_growth * arrived : first_rush_frames;
+  if (has_urgent_backlog_ && !is_congested)
+    rush_frames_ = static_cast<std::uint8_t>(std::min(window, most_rush_frames));
   before_transfers_ = sending.sequence - 1;
   transfer_frames_ = 0;
 }
