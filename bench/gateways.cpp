@@ -53,7 +53,10 @@ class StandInReplicas {
  private:
   struct StandIn {
     StandIn(const LinksStart& start, std::span<const Peer> peers, const os::PortAddress& address)
-        : id(start.self), port(address, 1, nullptr), node(start, peers), links(id, id.unit, start.incarnation, peers) {}
+        : id(start.self),
+          port(address, 1, nullptr),
+          node(start, peers),
+          links(id, id.unit, start.incarnation, peers) {}
 
     NodeId id;
     os::Port port;
@@ -78,10 +81,11 @@ class StandInReplicas {
       for (std::int64_t nth = 0; nth < std::ssize(replicas_); ++nth) {
         if (nth % batch == 0) os::sleep_until(start + length * nth / std::ssize(replicas_));
         StandIn& replica = replicas_[nth];
-        replica.port.read(inboxes_, SIZE_MAX, [&](const os::ReceivedDatagram& datagram, NetworkIndex) {
-          receive(replica, datagram.bytes, datagram.at);
-          return true;
-        });
+        replica.port.read(inboxes_, SIZE_MAX,
+                          [&](const os::ReceivedDatagram& datagram, NetworkIndex) {
+                            receive(replica, datagram.bytes, datagram.at);
+                            return true;
+                          });
         speak(replica);
       }
     }

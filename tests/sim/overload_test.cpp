@@ -56,13 +56,20 @@ TEST(SharedCores, LeaveNoFigureWithoutASampleAtZero) {
 }
 
 // Each host has one core, which its groups fill to two thirds. From 0.5 s on it has half its speed.
-Run on_halved_cores(TurbineId groups, TurbineId group_size, int for_ms, std::string_view more_events = "") {
+Run on_halved_cores(TurbineId groups, TurbineId group_size, int for_ms,
+                    std::string_view more_events = "") {
   Scenario scenario = scenario_with(
-      fmt::format(R"({{at_s = 0.5, do = "cpu_hog", target = "host:all", steal_percent = 50, for_ms = {}}}{})", for_ms, more_events),
+      fmt::format(
+          R"({{at_s = 0.5, do = "cpu_hog", target = "host:all", steal_percent = 50, for_ms = {}}}{})",
+          for_ms, more_events),
       {.turbines = groups * group_size, .duration_s = 2.5, .setpoints_per_s = 0});
   scenario.array.turbines_per_station = scenario.array.turbines_per_controller = group_size;
   const Duration per_group = scenario.timing.cycle * 2 / 3 / groups;
-  scenario.cores = {.count = 3, .wake = per_group / group_size, .receive = 1us, .send = 1us, .replica = per_group / group_size};
+  scenario.cores = {.count = 3,
+                    .wake = per_group / group_size,
+                    .receive = 1us,
+                    .send = 1us,
+                    .replica = per_group / group_size};
   return play(scenario);
 }
 
@@ -72,7 +79,8 @@ std::vector<std::int64_t> last_commands(const Run& run) {
   const TrueTime end = run.report.run.judged_until.value();
   for (const UnitEvidence& unit : run.evidence.units) {
     counts.push_back(std::ranges::count_if(unit.commands, [&](const Recorded<CommandRecord>& each) {
-      return each.at > end - 1s && each.at <= end && each.verdict == Verdict::accepted && each.kind == CommandKind::control;
+      return each.at > end - 1s && each.at <= end && each.verdict == Verdict::accepted &&
+             each.kind == CommandKind::control;
     }));
   }
   return counts;

@@ -16,7 +16,10 @@ constexpr Address address{.ip = 1, .port = 7};
 constexpr std::uint32_t second_ip = 2;
 
 Endpoint start(NodeId self, std::uint64_t incarnation, NetworkIndex networks = 2) {
-  const Peer peer{.id = self == near_id ? far_id : near_id, .address = address, .key = {1}, .second_ip = second_ip};
+  const Peer peer{.id = self == near_id ? far_id : near_id,
+                  .address = address,
+                  .key = {1},
+                  .second_ip = second_ip};
   return {self, Incarnation{incarnation}, Hash{1}, std::span{&peer, 1}, address, {}, networks};
 }
 
@@ -96,12 +99,14 @@ TEST_F(TwoNetworks, DeliverTheFirstFrameOfANewIncarnationOnce) {
   near.open(far.next_challenge(now).value().bytes, now);
   const Packet frame = from(near);
   EXPECT_NE(far.open(frame, now, 1), nullptr);
-  for (const NetworkIndex network : std::initializer_list<NetworkIndex>{0, 1, 0}) EXPECT_EQ(far.open(frame, now, network), nullptr);
+  for (const NetworkIndex network : std::initializer_list<NetworkIndex>{0, 1, 0})
+    EXPECT_EQ(far.open(frame, now, network), nullptr);
 }
 
 TEST_F(TwoNetworks, OneThatIsDeadIsNoticedAtBothEndsThoughOldFramesAreReplayedOnIt) {
   const Packet old = from(near);
-  for (const NetworkIndex network : std::initializer_list<NetworkIndex>{1, 0}) far.open(old, now, network);
+  for (const NetworkIndex network : std::initializer_list<NetworkIndex>{1, 0})
+    far.open(old, now, network);
   for (int cycle = 0; cycle < 100; ++cycle, now += 10ms) {
     far.open(old, now, 0);
     EXPECT_EQ(silence_after(from(near), 1), cycle > 50 ? 1 : 0) << cycle;

@@ -238,15 +238,17 @@ std::optional<FilledFrame> Channel::next_search(const Sending& sending, PayloadR
 // congested link waits for the backlog's own acknowledgement.
 //
 // A turbine that gets no commands latches its stop unless its replicas catch up in time. Such
-// backlogs draw on the reserve: at first for a few frames, and then for a multiple of those that have
-// just been seen to arrive before the controller's wake. So they speed up only as far as the network is faster than the budget.
+// backlogs draw on the reserve: at first for a few frames, and then for a multiple of those that
+// have just been seen to arrive before the controller's wake. So they speed up only as far as the
+// network is faster than the budget.
 void Channel::pace_backlogs(const Sending& sending) {
   const std::uint64_t acknowledged = sending.references->sent.newest_acknowledged();
   const bool is_congested = room(sending.now) == LinkRoom::congested;
   if (acknowledged < before_transfers_ + (is_congested ? transfer_frames_ : 0))
     return drop(RowClass::transfer, sending);
   const std::uint64_t arrived = acknowledged - before_transfers_;
-  const std::uint64_t window = arrived <= transfer_frames_ ? rush_growth * arrived : first_rush_frames;
+  const std::uint64_t window =
+      arrived <= transfer_frames_ ? rush_growth * arrived : first_rush_frames;
   if (has_urgent_backlog_ && !is_congested)
     rush_frames_ = static_cast<std::uint8_t>(std::min(window, most_rush_frames));
   before_transfers_ = sending.sequence - 1;

@@ -1,5 +1,5 @@
-// What a link remembers in order to tell new frames from copies and recordings. Only frames that are
-// known to be authentic may be shown to it.
+// What a link remembers in order to tell new frames from copies and recordings. Only frames that
+// are known to be authentic may be shown to it.
 #pragma once
 
 #include <algorithm>
@@ -16,7 +16,8 @@ enum class Novelty : std::uint8_t {
   stale,
 };
 
-// Which of the latest frames of the peer's present incarnation have arrived, and over which networks.
+// Which of the latest frames of the peer's present incarnation have arrived, and over which
+// networks.
 class ReplayWindow {
  public:
   // For a new incarnation, whose first frame has come over this network. Earlier frames are stale.

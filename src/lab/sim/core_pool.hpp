@@ -5,7 +5,6 @@
 #pragma once
 
 #include <algorithm>
-#include <climits>
 #include <vector>
 
 #include "lab/sim/event_queue.hpp"
@@ -36,13 +35,6 @@ class CorePool {
     if (place >= cores_) return;
     if (users_.size() > cores_) users_[cores_].user->on_preempted();
     user.on_core();
-  }
-
-  // A user that runs keeps its core until it leaves.
-  void shield(CoreUser& user) {
-    const auto place = std::ranges::find(users_, &user, &Claim::user);
-    place->precedence = INT_MIN;
-    std::rotate(users_.begin(), place, place + 1);
   }
 
   // Gives up the core, or the wait for it.

@@ -25,7 +25,8 @@ MachineLinks& SimulatedNetwork::machine_of(Instance instance, const Schedule& sc
 
 SimulatedPort& SimulatedNetwork::port_of(Instance instance, const Schedule& schedule) {
   const NetworkAddresses addresses = schedule.on_each_network(schedule.address_of(instance));
-  SimulatedPort& port = ports_.try_emplace(addresses[0], env_, machine_of(instance, schedule)).first->second;
+  SimulatedPort& port =
+      ports_.try_emplace(addresses[0], env_, machine_of(instance, schedule)).first->second;
   for (const Address address : addresses) listeners_[key_of(address)] = &port;
   if (has_garbage(env_.scenario)) attacker_of(instance).port = &port;
   return port;
@@ -47,7 +48,8 @@ std::size_t SimulatedNetwork::send(Instance from, const Datagram& frame, Machine
   return routes.size() * frame.bytes.size();
 }
 
-void SimulatedNetwork::send_on(Route route, Instance from, const Datagram& frame, MachineLinks& sender) {
+void SimulatedNetwork::send_on(Route route, Instance from, const Datagram& frame,
+                               MachineLinks& sender) {
   const Instance to{frame.to, frame.host};
   const auto& healthy = env_.scenario.network;
   const auto listener = listeners_.find(key_of(route.address));

@@ -367,8 +367,8 @@ void GatewayProcess::record_log_entries() {
 
 void MonitorProcess::boot(DiskFate disk) {
   if (disk == DiskFate::empty) run_only({});
-  monitor_.emplace(node_config(), incarnation(),
-                   std::vector(replicas_.begin(), replicas_.end()), local_now());
+  monitor_.emplace(node_config(), incarnation(), std::vector(replicas_.begin(), replicas_.end()),
+                   local_now());
 }
 
 MonitorNodeConfig MonitorProcess::node_config() const {

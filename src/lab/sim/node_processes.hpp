@@ -63,7 +63,9 @@ class ControllerProcess final : public SimulatedProcess {
   [[nodiscard]] const Traffic* traffic() const override { return &controller_->traffic(); }
 
   [[nodiscard]] bool is_catching_up() const override {
- return controller_->is_catching_up() || controller_->clock().state(local_now()) != ClockState::synchronized; }
+    return controller_->is_catching_up() ||
+           controller_->clock().state(local_now()) != ClockState::synchronized;
+  }
   void on_frames_sealed() override;
   void save(std::span<const UnitSave> saves);
 

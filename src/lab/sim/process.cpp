@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "core/schedule/precedence.hpp"
 #include "core/wire/header.hpp"
 #include "lab/scenario/scenario.hpp"
 #include "lab/sim/trace.hpp"
@@ -82,6 +81,7 @@ void SimulatedProcess::start_incarnation() {
     pace_.emplace(schedule().config.timing, units(), on_machine(env_.now()));
     rest_ = {on_machine(env_.now())};
     is_joining_ = true;
+    asked_with_ = precedence();
   }
   boot(std::exchange(fate_, DiskFate::keep));
   schedule_step(LoopStep::wake, env_.now() + draw_between(env_.random, 100us, 3ms));
@@ -148,8 +148,11 @@ void SimulatedProcess::record_traffic() {
 void SimulatedProcess::arrive(Packet& packet) {
   const bool has_many_senders = id().is_gateway() || id().is_monitor();
   const std::size_t room = has_many_senders ? gateway_socket_datagrams : socket_datagrams;
-  const auto is_beside = [&](const QueuedDatagram& each) { return each.packet->network == packet.network; };
-  if (socket_.size() >= room && std::cmp_greater_equal(std::ranges::count_if(socket_, is_beside), room))
+  const auto is_beside = [&](const QueuedDatagram& each) {
+    return each.packet->network == packet.network;
+  };
+  if (socket_.size() >= room &&
+      std::cmp_greater_equal(std::ranges::count_if(socket_, is_beside), room))
     return env_.network.recycle(packet);
   socket_.push_back({&packet, env_.now()});
   if (pace_) return rest_.ends_at_datagram && step_ == LoopStep::wake ? interrupt() : void();
@@ -204,24 +207,26 @@ void SimulatedProcess::handle(std::uint64_t token) {
 
 int SimulatedProcess::precedence() const {
   const bool goes_last = is_joining_ || pace_->is_behind();
-  return goes_last ? precedence_levels : precedence_of(schedule(), id().unit);
+  if (goes_last) return precedence_levels;
+  return pressure_->is_short(on_machine(env_.now())) ? precedence_of(schedule(), id().unit) : 0;
 }
 
-void SimulatedProcess::ask_for_core() {
-  asked_with_ = precedence();
-  pool_->ask(*this, asked_with_);
-}
+void SimulatedProcess::ask_for_core() { pool_->ask(*this, asked_with_); }
 
 // Only once it runs can it see that it is behind, and give way.
 void SimulatedProcess::end_rest() {
   pace_->note_rest_ended(rest_.until, on_machine(env_.now()));
+  if (!is_joining_)
+    pressure_->note_start(rest_.until, on_machine(env_.now()), schedule().config.timing);
   if (precedence() == asked_with_) return drain_socket();
+  asked_with_ = precedence();
   leave_core();
   work_left_ = 0ns;
   ask_for_core();
 }
 
 void SimulatedProcess::rest() {
+  asked_with_ = precedence();
   rest_ = pace_->plan_rest(on_machine(env_.now()), /*is_flooded=*/false);
   woken_early_ = rest_.ends_at_datagram && !socket_.empty();
   const TrueTime until{rest_.until.time_since_epoch()};
@@ -268,7 +273,8 @@ void SimulatedProcess::drain_socket() {
   }
   if (!socket_.empty()) idle_turns_ = 0;
   const std::uint64_t delivered_before = pace_ ? traffic()->delivered : 0;
-  for (const QueuedDatagram& each : socket_) receive(each.packet->bytes(), oscillator_.read(each.arrived), each.packet->network);
+  for (const QueuedDatagram& each : socket_)
+    receive(each.packet->bytes(), oscillator_.read(each.arrived), each.packet->network);
   const int datagrams = static_cast<int>(socket_.size());
   Duration work = 2us * (1 + datagrams);
   if (pace_) {
@@ -280,8 +286,8 @@ void SimulatedProcess::drain_socket() {
   }
   clear_socket();
   if (!pace_) return schedule_step(LoopStep::advance, env_.now() + work);
-  if (pace_->due() > on_machine(env_.now() + work)) return schedule_step(LoopStep::rest, env_.now() + work);
-  if (units() > 1 && asked_with_ < precedence_levels) pool_->shield(*this);
+  if (pace_->due() > on_machine(env_.now() + work))
+    return schedule_step(LoopStep::rest, env_.now() + work);
   // The cost of a wake covers one replica.
   work += draw_cost(env_.scenario.cores.replica * static_cast<std::int64_t>(units() - 1));
   schedule_step(LoopStep::advance, env_.now() + work);
@@ -317,8 +323,7 @@ void SimulatedProcess::advance_node() {
 void SimulatedProcess::seal_next() {
   auto datagram = transmit(local_now());
   for (; datagram && datagram->after_save; datagram = transmit(local_now())) {
-    held_frames_.push_back(
-        {*datagram, {datagram->bytes.begin(), datagram->bytes.end()}});
+    held_frames_.push_back({*datagram, {datagram->bytes.begin(), datagram->bytes.end()}});
   }
   if (!datagram) return sleep();
   idle_turns_ = 0;
@@ -358,11 +363,14 @@ void SimulatedProcess::sleep() {
   record_log_entries();
   if (pace_) {
     is_joining_ = is_joining_ && is_catching_up();
-    pace_->finish_wake({on_machine(alarm_), false, on_machine(latest_alarm_.value_or(alarm_))}, on_machine(env_.now()));
+    pace_->finish_wake({on_machine(alarm_), false, on_machine(latest_alarm_.value_or(alarm_))},
+                       on_machine(env_.now()));
     return rest();
   }
   woken_early_ = interrupted_ || (wake_on_datagram_ && !socket_.empty());
-  const auto is_sample = [this](const QueuedDatagram& each) { return is_from_station(*each.packet); };
+  const auto is_sample = [this](const QueuedDatagram& each) {
+    return is_from_station(*each.packet);
+  };
   if (latest_alarm_ && std::ranges::any_of(socket_, is_sample)) latest_alarm_.reset();
   const TrueTime alarm = latest_alarm_.value_or(alarm_);
   const bool at_once = woken_early_ || alarm <= env_.now();

@@ -9,6 +9,7 @@
 
 #include "core/clock/node.hpp"
 #include "core/group/controller_pace.hpp"
+#include "core/schedule/precedence.hpp"
 #include "lab/sim/core_pool.hpp"
 #include "lab/sim/environment.hpp"
 #include "os/clocks.hpp"
@@ -35,7 +36,10 @@ class SimulatedProcess : public PacketReceiver, private EventHandler, private Co
 
   // From now on it works only while it has one of these cores, and pays the scenario's costs there.
   // It then keeps the production ControllerPace, and has the priorities of a real controller.
-  void share(CorePool& pool) { pool_ = &pool; }
+  void share(CorePool& pool, HostPressure& pressure) {
+    pool_ = &pool;
+    pressure_ = &pressure;
+  }
 
   void start(DiskFate disk);
   virtual void warn_of_power_failure() {}  // only while it is alive, and just before a kill
@@ -175,8 +179,9 @@ class SimulatedProcess : public PacketReceiver, private EventHandler, private Co
   bool pause_at_command_ = false;
   bool hogged_ = false;
   bool has_core_ = false;
-  CorePool* pool_ = nullptr;  // null if it has a core to itself
-  std::optional<ControllerPace> pace_;  // these six only with a pool
+  CorePool* pool_ = nullptr;            // null if it has a core to itself
+  std::optional<ControllerPace> pace_;  // from here to `work_left_`, only with a pool
+  HostPressure* pressure_ = nullptr;
   ControllerPace::Rest rest_;
   int asked_with_ = 0;  // the precedence
   bool is_joining_ = true;
@@ -190,7 +195,7 @@ class SimulatedProcess : public PacketReceiver, private EventHandler, private Co
   std::optional<TrueTime> latest_alarm_;  // while it waits for its turbine; see Wake
   TrueTime alarm_;
   SimulatedPort* port_ = nullptr;
-  Datagram sealed_frame_;  // its bytes are those of `sealed_`
+  Datagram sealed_frame_;     // its bytes are those of `sealed_`
   Packet* sealed_ = nullptr;  // until it is sent
   std::vector<HeldFrame> held_frames_;
   std::map<TurbineId, double> row_loss_percent_;

@@ -31,7 +31,8 @@ SimulatedArray::SimulatedArray(Environment& env)
 }
 
 // The first plan's active hosts share the cores, in as many equal pools as they can form. So each
-// has its own, if the cores divide among them. A controller that starts elsewhere has a core to itself.
+// has its own, if the cores divide among them. A controller that starts elsewhere has a core to
+// itself.
 void SimulatedArray::share_cores() {
   const std::size_t cores = env_.scenario.cores.count;
   if (cores == 0) return;
@@ -41,7 +42,8 @@ void SimulatedArray::share_cores() {
   while (pools_.size() < pools) pools_.emplace_back(env_.queue, cores / pools);
   for (std::size_t nth = 0; nth < hosts.size(); ++nth) {
     for (const NodeId node : first.controllers_on(hosts[nth])) {
-      controller({node, hosts[nth]}).share(pools_[nth * pools / hosts.size()]);
+      controller({node, hosts[nth]})
+          .share(pools_[nth * pools / hosts.size()], pressures_[hosts[nth]]);
     }
   }
 }

@@ -92,6 +92,7 @@ class SimulatedArray final : public Executor {
 
   Environment& env_;
   std::deque<CorePool> pools_;
+  std::map<HostId, HostPressure> pressures_;
   std::map<Instance, SimulatedProcess*> processes_;
   std::map<Instance, ControllerProcess> controllers_;
   std::deque<MonitorProcess> monitors_;

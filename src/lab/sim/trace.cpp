@@ -84,20 +84,21 @@ std::string fate_of(const Header& header, NetworkIndex network, const CopyDelays
 }  // namespace
 
 // A frame without a row of the traced unit still carries its node's time.
-void Tracer::datagram(TrueTime sent, const Datagram& datagram, NetworkIndex network, const CopyDelays& arrivals) {
+void Tracer::datagram(TrueTime sent, const Datagram& datagram, NetworkIndex network,
+                      const CopyDelays& arrivals) {
   const std::optional<PlainFrame> frame = eavesdropper_.read(datagram.bytes);
   if (!frame || sent < trace_.from || sent > trace_.until) return;
-    const Header& header = frame->header;
-    if (!is_own(header.from) && !is_own(header.to)) return;
-    std::vector<std::string> rows;
-    for (const PlainRow& row : frame->rows) {
-      if (row.unit == trace_.unit) rows.push_back(text(row.message));
-    }
-    if (rows.empty()) rows.emplace_back(header.is_challenge ? "challenge" : "time");
-    for (const std::string& row : rows) {
-      print(sent, part_of({header.from, header.host}),
-            fmt::format("> {:<4} {}  {}", describe(part_of({header.to, datagram.host})), row,
-                        fate_of(header, network, arrivals)));
+  const Header& header = frame->header;
+  if (!is_own(header.from) && !is_own(header.to)) return;
+  std::vector<std::string> rows;
+  for (const PlainRow& row : frame->rows) {
+    if (row.unit == trace_.unit) rows.push_back(text(row.message));
+  }
+  if (rows.empty()) rows.emplace_back(header.is_challenge ? "challenge" : "time");
+  for (const std::string& row : rows) {
+    print(sent, part_of({header.from, header.host}),
+          fmt::format("> {:<4} {}  {}", describe(part_of({header.to, datagram.host})), row,
+                      fate_of(header, network, arrivals)));
   }
 }
 

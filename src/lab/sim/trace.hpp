@@ -26,7 +26,8 @@ class Tracer {
   // `group` is that of the traced unit.
   Tracer(const Trace& trace, const Group& group) : trace_(trace), group_(group) {}
 
-  void datagram(TrueTime sent, const Datagram& datagram, NetworkIndex network, const CopyDelays& arrivals);
+  void datagram(TrueTime sent, const Datagram& datagram, NetworkIndex network,
+                const CopyDelays& arrivals);
   void record(TrueTime now, const Entry& entry) const;
   void fault(TrueTime now, Instance node, std::string_view what) const;
 
