@@ -8,6 +8,8 @@
 #include <stdexcept>
 
 #include "core/clock/node.hpp"
+#include "core/group/controller_pace.hpp"
+#include "core/schedule/precedence.hpp"
 #include "lab/sim/core_pool.hpp"
 #include "lab/sim/environment.hpp"
 #include "os/clocks.hpp"
@@ -33,7 +35,11 @@ class SimulatedProcess : public PacketReceiver, private EventHandler, private Co
   [[nodiscard]] bool has_new_plan() const { return has_new_plan_; }
 
   // From now on it works only while it has one of these cores, and pays the scenario's costs there.
-  void share(CorePool& pool) { pool_ = &pool; }
+  // It then keeps the production ControllerPace, and has the priorities of a real controller.
+  void share(CorePool& pool, HostPressure& pressure) {
+    pool_ = &pool;
+    pressure_ = &pressure;
+  }
 
   void start(DiskFate disk);
   virtual void warn_of_power_failure() {}  // only while it is alive, and just before a kill
@@ -45,7 +51,8 @@ class SimulatedProcess : public PacketReceiver, private EventHandler, private Co
 
   void step_clock(Duration step) { oscillator_.step(step); }
   void set_drift(double ppm);
-  void set_hog(bool hogged) { hogged_ = hogged; }
+  // On shared cores, a hog that steals a share of them makes all the work take longer.
+  void set_hog(const std::optional<verb::CpuHog>& hog);
 
   void set_row_loss(TurbineId unit, double percent);
 
@@ -61,7 +68,7 @@ class SimulatedProcess : public PacketReceiver, private EventHandler, private Co
   [[nodiscard]] LocalTime local_now() const { return oscillator_.read(env_.now()); }
 
  protected:
-  enum class LoopStep : std::uint8_t { wake, advance, seal, send };
+  enum class LoopStep : std::uint8_t { wake, advance, seal, send, rest };
 
   using UnitVisitor = std::function<void(NodeId part)>;
 
@@ -74,6 +81,7 @@ class SimulatedProcess : public PacketReceiver, private EventHandler, private Co
   virtual Wake advance(LocalTime now) = 0;
   virtual std::optional<Datagram> transmit(LocalTime now) = 0;
   virtual void on_frames_sealed() {}
+  [[nodiscard]] virtual bool is_catching_up() const { return false; }
   virtual void record_log_entries() = 0;
   virtual void for_each_unit(const UnitVisitor& /*visit*/) const {}
   virtual void prefetch_node(LoopStep /*next*/) const {}  // only while it is alive
@@ -134,7 +142,10 @@ class SimulatedProcess : public PacketReceiver, private EventHandler, private Co
   void on_preempted() final;
   void leave_core();
   Duration draw_cost(Duration mean);
-  Duration draw_units_cost();
+  [[nodiscard]] int precedence() const;
+  void ask_for_core();
+  void end_rest();
+  void rest();
   [[nodiscard]] std::size_t units() const;
   void schedule_step(LoopStep step, TrueTime time);
   void drain_socket();
@@ -168,7 +179,13 @@ class SimulatedProcess : public PacketReceiver, private EventHandler, private Co
   bool pause_at_command_ = false;
   bool hogged_ = false;
   bool has_core_ = false;
-  CorePool* pool_ = nullptr;  // null if it has a core to itself
+  CorePool* pool_ = nullptr;            // null if it has a core to itself
+  std::optional<ControllerPace> pace_;  // from here to `work_left_`, only with a pool
+  HostPressure* pressure_ = nullptr;
+  ControllerPace::Rest rest_;
+  int asked_with_ = 0;  // the precedence
+  bool is_joining_ = true;
+  double slowdown_ = 1;
   std::optional<Duration> work_left_;  // before its next step, while it is preempted
   Formats installed_;
   std::uint32_t idle_turns_ = 0;
@@ -178,7 +195,7 @@ class SimulatedProcess : public PacketReceiver, private EventHandler, private Co
   std::optional<TrueTime> latest_alarm_;  // while it waits for its turbine; see Wake
   TrueTime alarm_;
   SimulatedPort* port_ = nullptr;
-  Datagram sealed_frame_;  // its bytes are those of `sealed_`
+  Datagram sealed_frame_;     // its bytes are those of `sealed_`
   Packet* sealed_ = nullptr;  // until it is sent
   std::vector<HeldFrame> held_frames_;
   std::map<TurbineId, double> row_loss_percent_;
