@@ -188,6 +188,11 @@ class LabMemory {
   void note(const LateVisit& visit) const;
   [[nodiscard]] std::span<const LateVisit> late_visits() const;
 
+  void add_to(auto& working_set) const {
+    working_set.add(this);
+    working_set.add(memory_.bytes().data());
+  }
+
   [[nodiscard]] int descriptor() const { return memory_.descriptor(); }
 
  private:

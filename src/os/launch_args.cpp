@@ -120,10 +120,6 @@ RecordRing ChildContext::ring(MemoryWindow records) const {
   return RecordRing{mapping.bytes()};
 }
 
-ControllerStatus& ChildContext::status(MemoryWindow window) const {
-  return ControllerStatus::in(mappings_.emplace_back(inherited::statuses, window).bytes());
-}
-
 RetainedMemory ChildContext::retained_memory() {
   if (!is_inherited(inherited::retained)) refuse();
   return RetainedMemory{Descriptor{inherited::retained}};

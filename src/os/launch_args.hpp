@@ -139,7 +139,7 @@ class ChildContext {
   ChildContext();
 
   // The current version. Only one thread may call this, `has_new_args`, `ring` and
-  // `status`.
+  // `shared`.
   template <typename Args>
   [[nodiscard]] Args args() const {
     const SharedArgs::VersionedArgs copy = shared_args_->read();
@@ -156,8 +156,11 @@ class ChildContext {
   // Maps a node's record ring, for as long as the process lives.
   [[nodiscard]] RecordRing ring(MemoryWindow records) const;
 
-  // Likewise for a controller's status.
-  [[nodiscard]] ControllerStatus& status(MemoryWindow window) const;
+  // Likewise for what a controller shares with its supervisor, such as its ControllerStatus.
+  template <typename Page>
+  [[nodiscard]] Page& shared(MemoryWindow window) const {
+    return *reinterpret_cast<Page*>(mappings_.emplace_back(inherited::statuses, window).bytes().data());
+  }
 
   [[nodiscard]] const SharedArgs& shared_args() const { return *shared_args_; }
 

@@ -54,6 +54,17 @@ Port::Port(const PortAddress& address, std::size_t most_nodes, const LabMemory* 
   if (std::ranges::none_of(networks_, is_bound)) require_free(address);
 }
 
+void Port::add_to(WorkingSet& pages, const Inboxes& inboxes) const {
+  constexpr std::size_t usually_filled = 2 * 4096;
+  pages.add(this);
+  pages.add(networks_.data());
+  for (std::size_t network = 0; network < networks_.size(); ++network) {
+    pages.add(networks_[network].delayed.get());
+    pages.add_range(reinterpret_cast<std::uintptr_t>(&inboxes.at(network)), usually_filled);
+  }
+  if (lab_ != nullptr) lab_->add_to(pages);
+}
+
 void Port::filter_junk() const {
   for (const NetworkSocket& network : networks_) {
     network.socket.accept_only(header_and_tag_bytes, frame_mark,

@@ -7,6 +7,7 @@
 #include <memory>
 #include <utility>
 
+#include "core/base/working_set.hpp"
 #include "core/wire/datagram.hpp"
 #include "os/clocks.hpp"
 #include "os/fault_injection.hpp"
@@ -50,6 +51,9 @@ class Port {
        std::size_t most_delayed = delayed_for_a_machine);
 
   [[nodiscard]] Address address() const { return networks_.front().socket.address(); }
+
+  // What each read and each send uses.
+  void add_to(WorkingSet& pages, const Inboxes& inboxes) const;
 
   // Has the kernel drop what is plainly no frame, so that it costs the reader nothing. No node then
   // counts such junk.

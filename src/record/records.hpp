@@ -106,8 +106,7 @@ struct SlowSaveFinished {
 struct FaultInForce {};
 
 // Written by a controller that finished a wake over a slot after it was due, by its timer or by a
-// datagram. Entry::at is when it finished. If it then took over a slot to send its frames, it
-// writes another, without `queued`, whose Entry::at is when they left.
+// datagram. Entry::at is when its frames had left.
 struct LateWake {
   TrueTime due;
   std::uint16_t core = 0;          // on which it had gone to sleep

@@ -15,7 +15,8 @@ class AControllersPace : public testing::Test {
   // One wake that was due at this time, and ended this much later.
   void wake(Duration due, Duration taken) {
     pace.note_sample(at(due - 1ms));
-    pace.finish_wake({.at = at(due + 10ms), .latest = at(due + 18ms)}, at(due + taken));
+    const Duration next = due + (taken / 10ms + 1) * 10ms;
+    pace.finish_wake({.at = at(next), .latest = at(next + 8ms)}, at(due + taken));
   }
 
   ControllerPace pace{Timing{}, 7, at(1ms)};
@@ -71,11 +72,11 @@ TEST_F(AControllersPace, WakesOneThatAsksToSleepForEver) {
 }
 
 TEST_F(AControllersPace, CallsItLateForASecondAfterOneLateWake) {
-  wake(11ms, 1ms);
+  wake(11ms, 2ms);
   EXPECT_FALSE(pace.is_late(at(12ms)));
-  wake(21ms, 2ms);
-  EXPECT_TRUE(pace.is_late(at(1022ms)));
-  EXPECT_FALSE(pace.is_late(at(1023ms)));
+  wake(21ms, 3ms);
+  EXPECT_TRUE(pace.is_late(at(1023ms)));
+  EXPECT_FALSE(pace.is_late(at(1024ms)));
 }
 
 TEST_F(AControllersPace, PutsItBehindForOneWakeAfterAPauseAndShedsNothing) {
@@ -93,7 +94,7 @@ TEST_F(AControllersPace, ShowsItsUnitsAsShedWhileItKeepsMissingCycles) {
   for (Duration due = 11ms; due < 600ms; due += 10ms) wake(due, 9ms);
   EXPECT_NEAR(pace.load().busy_percent, 90, 2);
   EXPECT_EQ(pace.load().shed_units, 0);
-  for (Duration due = 611ms; due < 1200ms; due += 10ms) wake(due, 11ms);
+  for (Duration due = 611ms; due < 1200ms; due += 20ms) wake(due, 11ms);
   EXPECT_EQ(pace.load().shed_units, 7);
   for (Duration due = 1211ms; due < 2400ms; due += 10ms) wake(due, 1ms);
   EXPECT_EQ(pace.load().shed_units, 0);

@@ -42,7 +42,7 @@ class WorkingSet {
  private:
   static constexpr std::uintptr_t in_page = 4095;
 
-  Bounded<std::uintptr_t, 47> addresses_;
+  Bounded<std::uintptr_t, 63> addresses_;
 };
 
 }  // namespace tidal

@@ -39,7 +39,7 @@ void ControllerPace::note_rest_ended(LocalTime planned, LocalTime now) {
 }
 
 void ControllerPace::note_lateness(Duration lateness, LocalTime now) {
-  if (lateness > timing_.slot) late_until_ = now + late_for;
+  if (lateness > 2 * timing_.slot) late_until_ = now + late_for;
 }
 
 bool ControllerPace::may_send(std::size_t frame_bytes, LocalTime now) {

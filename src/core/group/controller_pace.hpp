@@ -4,7 +4,7 @@
 //
 // A controller is *behind* when many frames wait for it: after a pause, or in a flood. Its wakes
 // then take many times as long, so it runs below all that serve. It is *late* for a second after
-// any wake that was a slot late, and may then run on any core. See journal/direct-sockets.md.
+// any wake that was two slots late, and may then run on any core. See journal/direct-sockets.md.
 #pragma once
 
 #include <optional>

@@ -8,6 +8,7 @@
 
 #include "core/group/controller.hpp"
 #include "core/group/controller_pace.hpp"
+#include "core/schedule/precedence.hpp"
 #include "core/wire/header.hpp"
 #include "law/library_keeper.hpp"
 #include "os/cycle_thread.hpp"
@@ -94,7 +95,8 @@ class StatusWatch final : public UnitWatch {
 struct ProcessParts {
   ProcessParts(const ControllerArgs& args, const ChildContext& context)
       : records(context.ring(args.node.records)),
-        status(context.status(args.status)),
+        status(context.shared<ControllerStatus>(args.status)),
+        pressure(context.shared<HostPressure>(args.pressure)),
         port(address_of(args.node.units.front()), 1, context.lab(),
              Port::delayed_for_a_turbine * (1 + args.node.units.size() / 8)) {
     port.filter_junk();
@@ -106,6 +108,7 @@ struct ProcessParts {
 
   RecordRing records;
   ControllerStatus& status;
+  HostPressure& pressure;
   Port port;
 };
 
@@ -115,12 +118,13 @@ class HostedController {
   HostedController(const ControllerArgs& args, const ChildContext& context, ProcessParts& process,
                    Libraries& libraries, const std::vector<Core>& cores)
       : group_(args.node.units.front().group),
-        cycle_(args.node.timing().cycle),
+        timing_(args.node.timing()),
         lateness_(args.node.timing().slot),
         pace_(args.node.timing(), args.node.units.size(), machine_time(true_now())),
         self_(args.node.self()),
         lab_(context.lab()),
         status_(process.status),
+        pressure_(process.pressure),
         port_(process.port),
         lock_(lock_folder_if_there(args.data_folder)),
         shell_(args.node, process.records, context),
@@ -144,7 +148,7 @@ class HostedController {
 
   // Returns when asked to end, or when the node's own memory was corrupted while it slept.
   void run(Core home, const std::vector<Core>& all_cores) {
-    CycleThread thread{home, all_cores, cycle_ / 2};
+    CycleThread thread{home, all_cores, timing_.cycle / 2};
     seal();
     const WorkingSet pages = working_set();
     while (!termination_requested()) {
@@ -153,13 +157,13 @@ class HostedController {
       place(thread);
       const std::byte* next_record = shell_.next_record();
       status_.sleeps_until.store(true_time(rest.until), std::memory_order_relaxed);
-      sleep_through(rest);
+      sleep_through(rest, pages);
       status_.sleeps_until.store({}, std::memory_order_relaxed);
-      pages.prefetch();
       __builtin_prefetch(next_record);
       for (const Region region : sealed_) prefetch_lines(region);
       const TrueTime began = true_now();
       pace_.note_rest_ended(rest.until, machine_time(began));
+      if (!is_joining_) pressure_.note_start(rest.until, machine_time(began), timing_);
       place(thread);
       if (memory_checksum(sealed_) != checksum_at_sleep_) {
         controller_.for_each_unit([this](NodeId id) {
@@ -185,13 +189,14 @@ class HostedController {
   // take page faults and step many entries, and must not delay the controllers that are serving.
   void place(CycleThread& thread) const {
     const CpuGrant grant = status_.grant.load(std::memory_order_relaxed);
-    const int most = is_joining_ || pace_.is_behind() ? joiner_priority : controller_priority;
-    thread.place(std::min<int>(grant.priority, most),
-                 grant.must_roam != 0 || pace_.is_late(machine_now()) || getenv("ROAM"));
+    const LocalTime now = machine_now();
+    int priority = grant.priority == 0 || pressure_.is_short(now) ? grant.priority : controller_priority;
+    priority = std::min(priority, is_joining_ || pace_.is_behind() ? joiner_priority : controller_priority);
+    thread.place(priority, grant.must_roam != 0 || pace_.is_late(now));
   }
 
   // The answers that waited for a save leave as soon as it ends, and need no wake of the replicas.
-  void sleep_through(ControllerPace::Rest rest) {
+  void sleep_through(ControllerPace::Rest rest, const WorkingSet& pages) {
     const TrueTime until = true_time(rest.until);
     if (rest.ends_at_datagram) {
       port_.await(until);
@@ -199,6 +204,7 @@ class HostedController {
     }
     while (true_now() < until && !termination_requested()) {
       save_finished_.wait_until(until);
+      pages.prefetch();
       finish_save();
     }
   }
@@ -220,7 +226,8 @@ class HostedController {
     constexpr std::size_t page = 4096;
     WorkingSet pages;
     pages.add(&status_);
-    pages.add(&port_);
+    pages.add(&pressure_);
+    port_.add_to(pages, inboxes_);
     pages.add_range(::getauxval(AT_SYSINFO_EHDR), 1);  // the kernel's code that reads its clocks
     pages.add(&shell_);
     pages.add(keepers_.data());
@@ -261,7 +268,7 @@ class HostedController {
     for (int read = 0; read < most_reads; ++read) {
       const TrueTime began = true_now();
       port_.read_fresh(inboxes_, take);
-      if (!port_.has_backlog() && true_now() - began <= cycle_) return;
+      if (!port_.has_backlog() && true_now() - began <= timing_.cycle) return;
     }
   }
 
@@ -331,12 +338,13 @@ class HostedController {
   // Listed, so that a wake can read them all at once and need not follow a tree.
   std::vector<std::pair<TurbineId, law::LibraryKeeper*>> keepers_;
   Group group_;
-  Duration cycle_;
+  Timing timing_;
   LatenessMeter lateness_;
   ControllerPace pace_;
   Instance self_;
   const LabMemory* lab_;
   ControllerStatus& status_;
+  HostPressure& pressure_;
   Port& port_;
   HeldFrames held_;
   Semaphore save_finished_;

@@ -29,10 +29,10 @@ void ControllerWatch::watch(const CpuUse& planned) {
   const std::scoped_lock lock{mutex_};
   if (!controllers_.contains(planned.controller)) {
     constexpr std::size_t bytes = sizeof(os::ControllerStatus);
-    const os::MemoryWindow window{mappings_.size() * bytes, bytes};
+    const os::MemoryWindow window{pressure_window.bytes + mappings_.size() * bytes, bytes};
     os::reserve_memory(memory_, window.offset + bytes);
     const os::Mapping& mapping = mappings_.emplace_back(descriptor(), window);
-    Slot& slot = controllers_[planned.controller].slot;
+    WatchSlot& slot = controllers_[planned.controller].slot;
     slot.window = window;
     slot.status = &os::ControllerStatus::in(mapping.bytes());
     slot.status->grant = {static_cast<std::uint8_t>(planned.priority)};
@@ -41,7 +41,7 @@ void ControllerWatch::watch(const CpuUse& planned) {
   controllers_.at(planned.controller).use = planned;
 }
 
-ControllerWatch::Slot& ControllerWatch::slot_of(Instance controller) {
+ControllerWatch::WatchSlot& ControllerWatch::slot_of(Instance controller) {
   const std::scoped_lock lock{mutex_};
   return controllers_.at(controller).slot;
 }

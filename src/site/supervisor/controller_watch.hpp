@@ -20,7 +20,10 @@ namespace tidal {
 // Any thread may use it. Nothing that it hands out is ever freed.
 class ControllerWatch {
  public:
-  struct Slot {
+  // The memory begins with a page for the HostPressure, which only the controllers use.
+  static constexpr os::MemoryWindow pressure_window{0, sizeof(os::ControllerStatus)};
+
+  struct WatchSlot {
     os::MemoryWindow window;  // of the status, in the memory that `descriptor` names
     os::ControllerStatus* status = nullptr;
     std::atomic<pid_t> process = 0;  // zero while none runs. Its ChildMonitor sets this
@@ -32,7 +35,7 @@ class ControllerWatch {
 
   // Watches the controller from now on, across restarts. Call it again when the plan changes.
   void watch(const CpuUse& planned);
-  Slot& slot_of(Instance controller);  // one that is watched
+  WatchSlot& slot_of(Instance controller);  // one that is watched
 
   void finish() {
     rescue_.finish();
@@ -43,7 +46,7 @@ class ControllerWatch {
 
  private:
   struct WatchedController {
-    Slot slot;
+    WatchSlot slot;
     CpuUse use;
     StartTimer start;
     HangTimer timer;

@@ -115,23 +115,33 @@ std::vector<os::Core> homes_of(const std::vector<Instance>& controllers, const S
   return homes;
 }
 
-// The groups are dealt out in their order, so that each core has low ones and high ones. The
-// controllers on spares come last, because they usually do not run.
+// Controllers of one phase are dealt out in runs, since a wake that follows another on its core
+// finds the kernel's code in the cache. Those on spares come last, because they usually do not run.
 void place_controllers(CorePlan& plan, const Schedule& schedule, std::vector<Instance> controllers,
                        std::span<const os::Core> cores) {
   std::ranges::sort(controllers, {}, [&](Instance each) {
-    return std::pair{schedule.is_spare(each.host), each};
+    return std::tuple{schedule.is_spare(each.host), schedule.units[each.node.unit].phase,
+                      each.node.index, each};
   });
+  const std::size_t weight_of_a_run = getenv("RUN") ? atoi(getenv("RUN")) : 1;
+  std::size_t run_weight = weight_of_a_run;
+  Duration run_phase{};
+  os::Core best = 0;
   const std::vector<os::Core> homes = homes_of(controllers, schedule, cores);
   std::map<os::Core, CoreLoad> loads;
   for (const Instance each : controllers) {
     if (plan.core_of.contains(schedule.address_of(each))) continue;
     const UnitPlan& unit = schedule.units[each.node.unit];
-    const os::Core best = std::ranges::min(homes, {}, [&](os::Core core) {
-      const CoreLoad& load = loads[core];
-      return std::tuple{load.groups.contains(each.node.unit), load.weight,
-                        load.clashes_with(unit.phase, schedule.config.timing)};
-    });
+    run_weight += wake_weight(unit.group.size);
+    if (std::exchange(run_phase, unit.phase) != unit.phase || run_weight > weight_of_a_run ||
+        loads[best].groups.contains(each.node.unit)) {
+      run_weight = wake_weight(unit.group.size);
+      best = std::ranges::min(homes, {}, [&](os::Core core) {
+        const CoreLoad& load = loads[core];
+        return std::tuple{load.groups.contains(each.node.unit), load.weight,
+                          load.clashes_with(unit.phase, schedule.config.timing)};
+      });
+    }
     plan.core_of[schedule.address_of(each)] = best;
     loads[best].weight += wake_weight(unit.group.size);
     loads[best].phases.insert(unit.phase);

@@ -343,7 +343,7 @@ void publish_args(os::SharedArgs& shared_args, const ProcessSpec& spec, const La
   if (const Instance self = spec.nodes.front(); self.node.is_replica()) {
     os::pack(
         os::ControllerArgs{node_args(self), spec.data_folder, spec.disk_turn, launch.site_id,
-                           resources_of(self).status, resources_of(self).cores, launch.laws, first_laws_of(spec, launch)},
+                           resources_of(self).status, resources_of(self).pressure, resources_of(self).cores, launch.laws, first_laws_of(spec, launch)},
         bytes);
   } else if (self.node.is_gateway()) {
     Keyring keys;

@@ -106,6 +106,7 @@ struct NodeResources {
   os::MemoryWindow records;
   os::Core core = 0;
   os::MemoryWindow status{};      // of a controller
+  os::MemoryWindow pressure{};
   std::vector<os::Core> cores{};  // over which it may roam
 };
 

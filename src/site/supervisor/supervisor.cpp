@@ -201,7 +201,7 @@ struct Supervisor::SupervisorState {
     ChildMonitor::RelaunchRules rules{launch.restart_dead, has_started, migration_of(spec, launch)};
     const Instance first = spec.nodes.front();
     if (first.node.is_replica()) {
-      ControllerWatch::Slot& slot = watch.slot_of(first);
+      ControllerWatch::WatchSlot& slot = watch.slot_of(first);
       options.statuses = watch.descriptor();
       rules.shared_pid = &slot.process;
       options.libraries = library_server_of(first.host).socket();
@@ -256,7 +256,7 @@ struct Supervisor::SupervisorState {
     const std::size_t units = launch.schedule.units[self.node.unit].group.size;
     const os::MemoryWindow records = recorder.add_ring(units);
     if (self.node.is_turbine()) return resources[key] = {records, cores.core_of.at(address)};
-    return resources[key] = {records, cores.core_of.at(address), watch.slot_of(self).window,
+    return resources[key] = {records, cores.core_of.at(address), watch.slot_of(self).window, ControllerWatch::pressure_window,
                              cores.roaming};
   }
 
