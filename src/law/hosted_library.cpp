@@ -32,6 +32,8 @@ constexpr const char* pinned_variants =
 // A request for a copy is dropped if it reaches a template just as that ends.
 constexpr int copy_attempts = 3;
 constexpr Duration copy_check_period = 100ms;
+// In real time. A whole group waits for a shared host, and loses nothing by giving it up.
+constexpr Duration shared_patience = 100ms;
 
 // A stall of the machine can be booked as processor time. However long, it counts as one check.
 Duration check_period(Duration budget) { return std::min<Duration>(budget / 16, 10ms); }
@@ -81,7 +83,7 @@ bool HostedLibrary::HostProcess::raise_to(int priority) const {
 HostedLibrary::HostedLibrary(const LawFiles& files, const HostOptions& options)
     : options_(options) {
   spawn(files, open_mailbox(files.fingerprint()));
-  lost_ = !await_answer(options.start_up_budget);
+  lost_ = !await_answer(options.start_up_budget, options.patience);
   require_started();
 }
 
@@ -207,17 +209,18 @@ void HostedLibrary::put_records(std::span<const DisconRecord> inputs,
 }
 
 // Returns false if the host is gone.
-bool HostedLibrary::await_answer(Duration budget) {
+bool HostedLibrary::await_answer(Duration budget, Duration patience) {
   const Duration period = check_period(budget);
   const timespec limit{0, period.count()};
   std::optional<Duration> used_before;
   Duration charged{};
   mailbox_->caller_sleeps = 1;
-  for (Duration idle{}; idle < options_.patience;) {
+  for (Duration idle{}; idle < patience;) {
     if (core_) wake_other_side(*mailbox_);
     sleep_during_turn(*mailbox_, turn_, &limit);
     if (mailbox_->turn == turn_ + 1) return true;
     if (has_ended()) return false;
+    if (const std::uint32_t turn = mailbox_->turn; turn != turn_ && turn != turn_ + 1) break;
     const Duration used = os::cpu_time_of(process_.id);
     const Duration progress = used - std::exchange(used_before, used).value_or(used);
     idle = progress > 0ns ? 0ns : idle + period;
@@ -239,7 +242,6 @@ void HostedLibrary::follow_caller() {
     const int wanted = is_to_raise_ ? os::joiner_library_priority : os::library_priority;
     if (std::exchange(priority_, wanted) != wanted && process_.raise_to(wanted)) core_ = -1;
   }
-  mailbox_->pause_period_us = core_ ? static_cast<std::uint32_t>(options_.head_start / 1us) : 0;
   if (!core_) return;
   const os::Core here = sched_getcpu();
   if (std::exchange(*core_, here) != here && !has_ended()) os::pin_to(here, process_.id);
@@ -247,14 +249,22 @@ void HostedLibrary::follow_caller() {
 
 // In real time the host outranks its caller on one core, so it has answered by the time that the
 // wake returns, as if it were a function. If not, it has paused, and goes on below all replicas.
-bool HostedLibrary::exchange() {
+bool HostedLibrary::exchange(HostTask task, Bytes state, HostUse use) {
   follow_caller();
+  const auto head_start_us = core_ ? static_cast<std::uint32_t>(options_.head_start / 1us) : 0;
+  mailbox_->pause_period_us = use == HostUse::briefly ? 0 : head_start_us;
+  mailbox_->put_aside_after_us = use == HostUse::briefly ? head_start_us : 0;
+  mailbox_->is_shared = use == HostUse::alone ? 0 : 1;
+  mailbox_->task = task;
+  mailbox_->state_words = static_cast<std::uint32_t>(state.size() / sizeof(std::uint64_t));
+  std::ranges::copy(state, std::as_writable_bytes(std::span{mailbox_->state}).begin());
   mailbox_->caller_sleeps.store(0, std::memory_order_relaxed);
   mailbox_->turn = turn_ += 2;
   wake_other_side(*mailbox_);
   if (mailbox_->turn == turn_ + 1) return true;
   if (core_) process_.raise_to(os::late_law_priority);
-  lost_ = !await_answer(options_.call_budget);
+  const bool is_replaceable = core_ && use != HostUse::alone;
+  lost_ = !await_answer(options_.call_budget, is_replaceable ? shared_patience : options_.patience);
   if (core_ && !lost_) process_.raise_to(priority_);
   return !lost_;
 }
@@ -264,6 +274,7 @@ DisconOutcome HostedLibrary::outcome() {
   const HostAnswer answer = mailbox_->answer;
   if (answer == HostAnswer::done)
     return {.is_heap_nearly_full = mailbox_->heap_bytes > heap_room_bytes * 7 / 8};
+  if (answer == HostAnswer::put_aside) return {.is_put_aside = true};
   cause_ = mailbox_->cause;
   const std::span text{cause_.data(), strnlen(cause_.data(), cause_.size())};
   std::ranges::replace_if(
@@ -276,34 +287,37 @@ DisconOutcome HostedLibrary::outcome() {
 
 DisconOutcome HostedLibrary::call(std::span<const DisconRecord> inputs,
                                   std::span<DisconRecord> outputs) {
-  state_bytes_ = 0;
-  if (lost_) return outcome();
-  mailbox_->task = HostTask::call;
-  put_records(inputs, outputs);
-  if (exchange() && mailbox_->answer == HostAnswer::done) {
-    state_bytes_ =
-        std::min(mailbox_->state_words * sizeof(std::uint64_t), largest_library_state_bytes);
+  return call(state_, HostUse::alone, inputs, outputs);
+}
+
+DisconOutcome HostedLibrary::call(LibraryState& state, HostUse use,
+                                  std::span<const DisconRecord> inputs,
+                                  std::span<DisconRecord> outputs) {
+  const bool is_alone = use == HostUse::alone;
+  if (!lost_) put_records(inputs, outputs);
+  const bool has_answered = !lost_ && exchange(HostTask::call, state.bytes(), use);
+  is_crowded_ = mailbox_->is_crowded != 0;
+  // Alone, it refuses only a state that no call has made, which is no fault of the library.
+  lost_ = !has_answered || (is_alone && mailbox_->answer == HostAnswer::refused);
+  if (!lost_ && mailbox_->answer == HostAnswer::done) {
+    const std::size_t words = std::min<std::size_t>(mailbox_->state_words, mailbox_->state.size());
+    state.assign(as_bytes(std::span{mailbox_->state}.first(words)));
     for (std::size_t index = inputs.size(); DisconRecord & each : outputs) {
       each.value = mailbox_->records[index++].value;
     }
+  } else if (is_alone) {
+    state.assign({});
   }
   return outcome();
 }
 
-Bytes HostedLibrary::state() const {
-  return as_bytes(std::span{mailbox_->state}).first(state_bytes_);
-}
-
 bool HostedLibrary::restore(Bytes state) {
-  if (lost_ || state.size() % sizeof(std::uint64_t) != 0 ||
-      state.size() > largest_library_state_bytes) {
+  if (lost_ || !LibraryState::fits(state) ||
+      !exchange(HostTask::check_state, state, HostUse::alone) ||
+      mailbox_->answer != HostAnswer::done) {
     return false;
   }
-  if (!state.empty()) std::memmove(mailbox_->state.data(), state.data(), state.size());
-  mailbox_->state_words = static_cast<std::uint32_t>(state.size() / sizeof(std::uint64_t));
-  mailbox_->task = HostTask::restore;
-  if (!exchange() || mailbox_->answer != HostAnswer::done) return false;
-  state_bytes_ = state.size();
+  state_.assign(state);
   return true;
 }
 

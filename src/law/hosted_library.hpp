@@ -1,9 +1,10 @@
-// A DISCON library, running in a tidal-law-host process of its own.
+// A DISCON library, running in a tidal-law-host process.
 //
 // Within a controller, a library could read the keys, overwrite the replica or end the process. Its
 // own process holds none of that. That process can also be laid out and set up alike on every host,
 // and the controller stays statically linked. The price is two switches between processes for each
-// call: see journal/law-host.md.
+// call: see journal/law-host.md. The process keeps no state between calls, so many turbines can share
+// it: see shared_library.hpp.
 //
 // A constructor takes milliseconds, so a replica runs it on another thread and then moves to the
 // result. The other methods allocate nothing.
@@ -16,12 +17,14 @@
 #include "core/law/discon.hpp"
 #include "core/schedule/turbine_type.hpp"
 #include "law/files.hpp"
+#include "law/library_state.hpp"
 #include "os/realtime.hpp"
 
 namespace tidal::law {
 
 struct CopyRequest;
 struct HostMailbox;
+enum class HostTask : std::uint32_t;
 
 struct HostOptions {
   std::filesystem::path programs;  // the folder that has tidal-law-host
@@ -66,6 +69,13 @@ struct CallCost {
   std::size_t heap_bytes = 0;
 };
 
+// A host that has once been shared cannot be used alone again.
+enum class HostUse : std::uint8_t {
+  alone,
+  shared,   // a call also fails if it writes outside its state, or to too many pages
+  briefly,  // as `shared`. In real time, a call is put aside soon after its head start
+};
+
 class HostedLibrary final : public Discon {
  public:
   // Throws LibraryRefused, or an InputError if no host can be started.
@@ -77,8 +87,12 @@ class HostedLibrary final : public Discon {
   [[nodiscard]] Hash identity() const override { return identity_; }
   DisconOutcome call(std::span<const DisconRecord> inputs,
                      std::span<DisconRecord> outputs) override;
-  [[nodiscard]] Bytes state() const override;
+  [[nodiscard]] Bytes state() const override { return state_.bytes(); }
   [[nodiscard]] bool restore(Bytes state) override;
+
+  // For a caller that keeps the state itself. A failed call changes it only if it was made alone.
+  DisconOutcome call(LibraryState& state, HostUse use, std::span<const DisconRecord> inputs,
+                     std::span<DisconRecord> outputs);
 
   // From the next call on, the host runs on its caller's core at real-time priority, if it may.
   void run_in_real_time() { is_to_raise_ = true; }
@@ -90,6 +104,7 @@ class HostedLibrary final : public Discon {
 
   [[nodiscard]] bool has_ended() const { return process_.has_ended(); }  // any thread may ask
   [[nodiscard]] bool is_lost() const { return lost_; }
+  [[nodiscard]] bool is_crowded() const { return is_crowded_; }  // so no shared call may write a new page
   [[nodiscard]] CallCost cost() const;
   [[nodiscard]] pid_t process() const { return process_.id; }
   [[nodiscard]] bool processor_is_hidden() const;
@@ -119,9 +134,9 @@ class HostedLibrary final : public Discon {
   void require_started();
   void spawn(const LawFiles& files, const os::Descriptor& mailbox);
   void put_records(std::span<const DisconRecord> inputs, std::span<const DisconRecord> outputs);
-  bool await_answer(Duration budget);
+  bool await_answer(Duration budget, Duration patience);
   void follow_caller();
-  bool exchange();
+  bool exchange(HostTask task, Bytes state, HostUse use);
   DisconOutcome outcome();
 
   HostOptions options_;
@@ -129,8 +144,9 @@ class HostedLibrary final : public Discon {
   HostProcess process_;
   Hash identity_{};
   std::uint32_t turn_ = 1;
-  std::size_t state_bytes_ = 0;
+  LibraryState state_;
   bool lost_ = false;
+  bool is_crowded_ = false;
   bool is_to_raise_ = false;
   int priority_ = 0;
   std::optional<os::Core> core_;  // once it runs in real time

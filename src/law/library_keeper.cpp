@@ -78,6 +78,7 @@ bool LibraryKeeper::update() {
     }
     const auto stage = place.stage_.load();
     if (stage != idle) needs_update_ = true;
+    if (stage == ready) place.started_->library.settle();
     const int most_wakes = place.is_removed_ ? wakes_to_retire_if_removed : wakes_to_retire;
     if (stage == ready &&
         (++place.unwanted_wakes_ > most_wakes || place.has_died_ ||
@@ -104,10 +105,10 @@ void LibraryKeeper::follow(const NodeConfig& unit) {
 
 // ---- The second thread ----
 
-LibraryKeeper::LibraryKeeper(std::filesystem::path folder, int server, HostOptions options,
+LibraryKeeper::LibraryKeeper(std::filesystem::path folder, GroupLibraries& group, HostOptions options,
                              std::string owner)
     : folder_(std::move(folder)),
-      server_(server),
+      group_(&group),
       options_(std::move(options)),
       owner_(std::move(owner)),
       places_(limits::laws - linked_laws().size()) {
@@ -201,7 +202,7 @@ std::unique_ptr<OnDemandLaw::StartedLibrary> LibraryKeeper::start(OnDemandLaw& p
   lock.unlock();
   std::unique_ptr<OnDemandLaw::StartedLibrary> started;
   try {
-    started = std::make_unique<OnDemandLaw::StartedLibrary>(server_, place.installed_->fingerprint,
+    started = std::make_unique<OnDemandLaw::StartedLibrary>(*group_, place.installed_->fingerprint,
                                                             options);
     place.failure_.clear();
   } catch (const std::exception& error) {
@@ -213,15 +214,6 @@ std::unique_ptr<OnDemandLaw::StartedLibrary> LibraryKeeper::start(OnDemandLaw& p
   place.offered_ = started ? place.installed_->fingerprint : Hash{};
   needs_update_ = true;
   return started;
-}
-
-// A first call takes a fault for each page that it touches. This one keeps those out of the cycle.
-// The replica resets or restores the law before it steps it.
-OnDemandLaw::StartedLibrary::StartedLibrary(int server, Hash fingerprint,
-                                            const HostOptions& options)
-    : library(server, fingerprint, options), law(library, options.cycle), type(options.type) {
-  library.call(start_up_records(options.ratings, options.cycle, 1, &options.signals), {});
-  library.run_in_real_time();
 }
 
 }  // namespace tidal::law

@@ -1,7 +1,7 @@
 // A replica's DISCON libraries. The thread that runs the cycle may not read a file or start a
-// process, so a second thread does that for it. That thread watches the folder of laws, gets a copy
-// of a library from the host's LibraryServer when the replica wants it, and ends that once the
-// replica no longer does. A library that is only installed has no process.
+// process, so a second thread does that for it. That thread watches the folder of laws, takes up a
+// library when the replica wants it, and lets it go once the replica no longer does. A library that
+// no replica of the group wants has no process.
 //
 // One that cannot be started is withdrawn, and tried again now and then. Meanwhile the replica
 // lacks that law, and says so in its reports.
@@ -14,8 +14,8 @@
 #include "core/law/library_law.hpp"
 #include "core/unit/state_machine.hpp"
 #include "core/wire/keys.hpp"
-#include "law/hosted_library.hpp"
 #include "law/installed_libraries.hpp"
+#include "law/turbine_library.hpp"
 #include "os/realtime.hpp"
 
 namespace tidal::law {
@@ -39,9 +39,10 @@ class OnDemandLaw final : public RunningLaw {
   enum class LibraryStage : std::uint8_t { idle, wanted, ready, retired };
 
   struct StartedLibrary {
-    StartedLibrary(int server, Hash fingerprint, const HostOptions& options);
+    StartedLibrary(GroupLibraries& group, Hash fingerprint, const HostOptions& options)
+        : library(group, fingerprint, options), law(library, options.cycle), type(options.type) {}
 
-    HostedLibrary library;
+    TurbineLibrary library;
     LibraryLaw law;
     TypeTag type;
   };
@@ -71,9 +72,9 @@ class OnDemandLaw final : public RunningLaw {
 
 class LibraryKeeper {
  public:
-  // `server` is the socket of a LibraryServer, and `owner` begins each line that it logs. Its
+  // `group` must outlive it, and `owner` begins each line that it logs. Its
   // thread gets the calling thread's cores.
-  LibraryKeeper(std::filesystem::path folder, int server, HostOptions options, std::string owner);
+  LibraryKeeper(std::filesystem::path folder, GroupLibraries& group, HostOptions options, std::string owner);
   ~LibraryKeeper();
 
   // These three are for the cycle's thread. Call `update` between wakes. It returns whether the
@@ -91,7 +92,7 @@ class LibraryKeeper {
 
   std::atomic<bool> needs_update_ = false;  // so that a replica with no library reads nothing else
   std::filesystem::path folder_;
-  int server_;
+  GroupLibraries* group_;
   std::mutex mutex_;  // guards `options_`. It is held only to copy them
   HostOptions options_;
   std::string owner_;

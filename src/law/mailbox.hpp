@@ -39,8 +39,14 @@ constexpr bool is_asked_for_by_libc(std::string_view path) {
 // Ends the call that `overdue_request` names, if that is still running.
 inline constexpr int overdue_signal = SIGUSR1;
 
-enum class HostTask : std::uint32_t { call, restore };
-enum class HostAnswer : std::uint32_t { done, crashed, overran, out_of_memory, refused };
+// Both come with a state, and a call is answered with the next. The host keeps none.
+enum class HostTask : std::uint32_t { call, check_state };
+enum class HostAnswer : std::uint32_t { done, crashed, overran, out_of_memory, refused, put_aside };
+
+// A shared host searches all the pages that any of its turbines has written, after every call. So it
+// lets no call write more than these. ROSCO writes 21 of the first kind.
+inline constexpr std::size_t most_shared_pages = 128;
+inline constexpr std::size_t most_shared_stack_pages = 64;
 
 struct NumberedValue {
   std::uint32_t number;
@@ -54,13 +60,15 @@ struct HostMailbox {
   std::atomic<std::uint32_t> overdue_request;
   std::atomic<std::uint32_t> caller_sleeps;
   std::uint32_t pause_period_us;  // if not zero, the host pauses this often until it is woken
-  std::uint64_t unused;
+  std::uint32_t put_aside_after_us;  // if not zero, a call that takes longer may be broken off
+  std::uint32_t is_shared;           // once set, the host stays fit to be shared: see own_memory.hpp
   HostTask task;
   HostAnswer answer;
   std::uint32_t input_count;
   std::uint32_t output_count;
   std::uint32_t state_words;
-  std::uint32_t written_pages;
+  std::uint16_t written_pages;
+  std::uint16_t is_crowded;  // it has as many written pages as a shared host allows
   std::uint64_t heap_bytes;
   std::int64_t call_ns;
   std::int64_t scan_ns;

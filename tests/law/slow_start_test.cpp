@@ -13,6 +13,7 @@ constexpr InstalledLaw its_code{storm_control, library};
 struct SlowLaw final : RunningLaw {
   bool prepare() override { return is_ready = is_ready || may_start; }
   LawStep step(const LawInput& input) override {
+    if (++attempts % attempts_per_step != 0) return {.is_put_aside = true};
     LawStep result = has_state ? law.step(input) : LawStep{.lost = true};
     if (steps_until_flip > 0 && --steps_until_flip == 0) result.actuation.pitch_mdeg ^= 1024;
     return result;
@@ -34,6 +35,8 @@ struct SlowLaw final : RunningLaw {
   bool is_ready = false;
   bool has_state = false;
   int steps_until_flip = 0;
+  int attempts = 0;
+  int attempts_per_step = 1;
 };
 
 struct AUnitWithALibrary : testing::Test {
@@ -103,6 +106,21 @@ TEST_F(AUnitWithALibrary, SwitchesOnlyOnceAllHaveStartedItEvenIfTheOrderCameBefo
   EXPECT_NE(view().configuration.law, library);
   run_the_library();
   EXPECT_EQ(missed(), before);
+}
+
+// The third replica puts nothing aside, so a step that was half taken would make them differ.
+TEST_F(AUnitWithALibrary, MissesNoCycleThoughTwoReplicasPutEveryStepAsideFromTheSwitchOn) {
+  const std::uint32_t before = missed();
+  laws[0].attempts_per_step = 2;
+  laws[1].attempts_per_step = 4;
+  run_the_library();
+  unit.perform(Change{.power_limit_w = 200'000});
+  unit.run(1s);
+  EXPECT_EQ(missed(), before);
+  EXPECT_EQ(view().reintegrated_replicas, 3);
+  EXPECT_GT(laws[1].attempts, 3 * laws[2].attempts);
+  EXPECT_EQ(laws[0].digest(), laws[2].digest());
+  EXPECT_EQ(laws[1].digest(), laws[2].digest());
 }
 
 TEST_F(AUnitWithALibrary, AdmitsAReplicaWithAnEmptyDiskOnceThatHasStartedIt) {

@@ -283,7 +283,8 @@ struct Keeper : Served {
   }
   static std::vector<pid_t> children() { return children_of(getpid()); }
 
-  LibraryKeeper keeper{laws, server.socket(), host_options, "test"};
+  GroupLibraries group{server.socket(), 1};
+  LibraryKeeper keeper{laws, group, host_options, "test"};
   RunningLaw& law = *keeper.laws().front().law;
 };
 

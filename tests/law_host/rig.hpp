@@ -49,7 +49,7 @@ struct InputFolder {
 };
 
 struct HostedLaw {
-  explicit HostedLaw(const LawFiles& files) : library(files, host_options) {}
+  explicit HostedLaw(const LawFiles& files, const HostOptions& options = host_options) : library(files, options) {}
 
   HostedLibrary library;
   LibraryLaw law{library, host_options.cycle};

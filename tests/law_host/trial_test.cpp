@@ -43,7 +43,7 @@ TEST(LibraryTrial, RefusesALibraryThatDependsOnTheProcessor) {
 }
 
 TEST(LibraryTrial, RefusesALibraryWithStateThatNoCheckpointHolds) {
-  EXPECT_THAT(verdict_on("counts_in_errno"), HasSubstr("not restorable"));
+  EXPECT_THAT(verdict_on("counts_in_h_errno"), HasSubstr("not restorable"));
 }
 
 // Its one long step is 200,000 dependent multiplications, which no processor does in 50 us.

@@ -102,6 +102,7 @@ void Controller::drop(HostedReplica& member) {
   if (std::ranges::count(found_corrupt_, member.id) == 0) found_corrupt_.push_back(member.id);
   member.replica.reset();
   member.is_joining = true;
+  member.awaits_law = false;
 }
 
 Controller::Controller(const ControllerStart& start, std::span<const UnitStart> units)
@@ -154,7 +155,8 @@ Controller::Controller(const Controller& other)
                                                                 .slow_passes = theirs.slow_passes,
                                                                 .breaks = theirs.breaks,
                                                                 .rebuild_at = theirs.rebuild_at,
-                                                                .lead_proof = theirs.lead_proof});
+                                                                .lead_proof = theirs.lead_proof,
+                                                                .served_in = theirs.served_in});
     member.origin = std::make_shared<Origin>(*theirs.origin);
     if (member.is_saving) saves_.push_back({member.id.unit, &member.origin->saving});
     if (!theirs.replica) continue;
@@ -213,6 +215,7 @@ Replica* Controller::awaken(HostedReplica& member) {
 void Controller::take_note_of(HostedReplica& member) {
   const Replica& replica = *member.replica;
   member.is_joining = !replica.is_assigned() || replica.is_catching_up();
+  member.awaits_law = replica.awaits_law();
   member.is_active = replica.is_active();
   member.hosts = replica.assignment().hosts;
   member.lead = replica.lead();
@@ -297,17 +300,20 @@ Wake Controller::advance(LocalTime now) {
     for (HostedReplica& member : members_) member.has_had_turn = false;
     early_ends_ = 0;
   }
+  has_new_votes_ = false;
   const bool is_complete = serve_in_order(moment);
+  const bool any_awaits_law = std::ranges::any_of(members_, &HostedReplica::awaits_law);
+  if (any_awaits_law && is_complete && !has_new_votes_) serve_those_put_aside(moment);
   early_ends_ = is_complete ? 0 : early_ends_ + 1;
   if ((is_complete || was_pass_overtaken) && !saves_.empty()) {
     has_new_saves_ |= !std::exchange(is_batch_closed_, true);
   }
   send_time(moment);
-  if (is_complete) return next_wake(moment);
+  if (is_complete && !any_awaits_law) return next_wake(moment);
   for (HostedReplica& member : members_) {
     if (member.replica && member.is_awake) seal(member);
   }
-  return {now};
+  return {is_complete ? now + longest_usual_turn(timetable_.timing) : now};
 }
 
 Controller::Precedence Controller::HostedReplica::precedence() const {
@@ -323,7 +329,7 @@ bool Controller::serve_in_order(const Moment& moment) {
   LocalTime now = moment.now;
   for (const Precedence turn : {Precedence::voting, Precedence::slow, Precedence::joining}) {
     for (HostedReplica& member : members_) {
-      if (member.has_had_turn || member.precedence() > turn) continue;
+      if (member.has_had_turn || member.awaits_law || member.precedence() > turn) continue;
       if (now >= deadline) return false;
       if (awaken(member) == nullptr && turn != Precedence::joining) continue;
       member.has_had_turn = true;
@@ -336,6 +342,15 @@ bool Controller::serve_in_order(const Moment& moment) {
     }
   }
   return true;
+}
+
+// One that takes long ends the wake, since the next cycle's samples may have come meanwhile.
+void Controller::serve_those_put_aside(const Moment& moment) {
+  const auto now = [&] { return start_.watch != nullptr ? start_.watch->now() : moment.now; };
+  const LocalTime deadline = now() + longest_usual_turn(timetable_.timing);
+  for (HostedReplica& member : members_) {
+    if (member.awaits_law && now() < deadline) serve(member, moment);
+  }
 }
 
 // Corrects the clock once a cycle. That of a host which has only ever offered itself stays cold.
@@ -383,6 +398,7 @@ void Controller::serve(HostedReplica& member, const Moment& of_node) {
     replica.set_losing_records(losing_records_);
     replica.set_lane_load(lane_load_);
     replica.advance(moment);
+    if (replica.has_served()) has_new_votes_ |= std::exchange(member.served_in, cycle_) != cycle_;
     state = is_batch_closed_ || member.is_saving ? nullptr : replica.next_save();
     if (state == nullptr) return;
     member.origin->saving = *state;
@@ -460,6 +476,7 @@ void Controller::relink(std::span<const NodeConfig> units) {
       add_to_counts(earlier_branches_, member->replica->branches());
       member->replica.reset();
       member->is_joining = true;
+      member->awaits_law = false;
     }
     if (awaken(*member) == nullptr) continue;
     if (use(*member, [&] { member->replica->relink(config); })) seal(*member);

@@ -9,7 +9,8 @@
 //
 // Votes go first. Replicas that have lately been slow come after the others, and those that are
 // still joining come last. A wake that runs long ends early, so that the votes so far can leave,
-// and asks to go on at once. See journal/containment-in-a-group.md.
+// and asks to go on at once. See journal/containment-in-a-group.md. A replica whose law has put a
+// step aside may take long over it, so it goes on only in a wake that has no other votes to send.
 #pragma once
 
 #include <memory>
@@ -125,7 +126,9 @@ class Controller {
     std::uint8_t breaks = 0;       // of invariants, lately
     LocalTime rebuild_at = LocalTime::min();
     LeadProof lead_proof{};
-    bool is_joining = true;  // these four are as of its last use
+    Cycle served_in{};       // the node's cycle in which it last served
+    bool is_joining = true;  // these five are as of its last use
+    bool awaits_law = false;
     bool is_active = false;  // assigned or learning
     UnitHosts hosts{};
     Duration lead{};
@@ -151,6 +154,7 @@ class Controller {
   Moment keep_time(LocalTime now);
   void finish_saves(bool synced);
   bool serve_in_order(const Moment& moment);
+  void serve_those_put_aside(const Moment& moment);
   void serve(HostedReplica& member, const Moment& of_node);
   void send_time(const Moment& moment);
   [[nodiscard]] bool is_idle() const;
@@ -172,6 +176,7 @@ class Controller {
 
   NodeLinks links_;
   std::vector<HostedReplica> members_;
+  bool has_new_votes_ = false;                       // in this wake
   std::vector<UnitSave> saves_;                      // that the shell is to write, or is writing
   std::vector<std::shared_ptr<Origin>> saved_from_;  // keeps those alive if their unit is retired
   bool has_new_saves_ = false;

@@ -164,6 +164,7 @@ struct DisconOutcome {
   std::string_view cause;
   bool lost = false;
   bool is_heap_nearly_full = false;
+  bool is_put_aside = false;  // as in a LawStep
 };
 
 inline constexpr Duration longest_start_up = 10s;

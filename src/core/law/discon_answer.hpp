@@ -11,7 +11,9 @@ struct DisconAnswer {
   bool is_contactor_open = false;
   std::string_view stop;  // for people; empty unless it asks for the brake or a safety system
 
-  [[nodiscard]] bool has_failed() const { return outcome.fault != LawFault::none || outcome.lost; }
+  [[nodiscard]] bool has_failed() const {
+    return outcome.fault != LawFault::none || outcome.lost || outcome.is_put_aside;
+  }
 };
 
 DisconAnswer ask(Discon& library, const DisconMoment& now);

@@ -170,7 +170,14 @@ struct LibraryLaw::LibraryRun {
   }
 };
 
-LawStep LibraryLaw::step(const LawInput& given) {
+LawStep LibraryLaw::step(const LawInput& input) {
+  const LawMemory before = memory_;
+  const LawStep result = try_step(input);
+  if (result.is_put_aside) memory_ = before;
+  return result;
+}
+
+LawStep LibraryLaw::try_step(const LawInput& given) {
   auto state = load<OverrideState, pitch_and_brake_bytes>(memory_);
   auto run = load<LibraryRun, run_at>(memory_);
   LawInput input = given;
@@ -192,6 +199,7 @@ LawStep LibraryLaw::step(const LawInput& given) {
     if (command.mode != Mode::generating && run.calls > 0) run.is_ending = 1;
     const DisconAnswer answer =
         generating ? regulate(run, input, state.pitch_deg) : end_run(run, input);
+    if (answer.outcome.is_put_aside) return {.is_put_aside = true};
     lost_ = lost_ || answer.outcome.lost;
     if (answer.has_failed() || lost_) {
       reset();

@@ -29,7 +29,7 @@ class LibraryLaw final : public RunningLaw {
   LibraryLaw(Discon& library, Duration cycle, Duration longest_run = longest_library_run)
       : library_(&library), cycle_(cycle), longest_run_(longest_run) {}
 
-  LawStep step(const LawInput& given) override;
+  LawStep step(const LawInput& input) override;
   [[nodiscard]] Hash digest() const override;
   [[nodiscard]] Bytes checkpoint(std::span<std::byte> room) const override;
   [[nodiscard]] bool restore(Bytes checkpoint) override;
@@ -43,6 +43,7 @@ class LibraryLaw final : public RunningLaw {
  private:
   struct LibraryRun;
 
+  LawStep try_step(const LawInput& given);
   DisconAnswer regulate(LibraryRun& run, const LawInput& input, double commanded_pitch_deg);
   DisconAnswer end_run(LibraryRun& run, const LawInput& input);
   [[nodiscard]] bool has_run_out(std::uint32_t calls, const DisconOutcome& last) const;

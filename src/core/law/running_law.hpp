@@ -19,6 +19,9 @@ struct LawStep {
   bool lost = false;
   // Its state may hold a decision to stop that no command has shown yet, so it must not be erased.
   bool may_hold_stop = false;
+  // The step was not taken, and the state is as it was. The library's call would have held up other
+  // turbines, so the replica asks again in a later wake.
+  bool is_put_aside = false;
 };
 
 // No method allocates. The same inputs give the same results and digests on every host.

@@ -47,6 +47,7 @@ bool Follower::step(const LogEntry& entry, ReplicaIndex index, Incarnation self,
   if (entry.poll.obeyed) checkpoint_.offer(machine_);
   machine_.mark_if_damaged(index);
   if (!machine_.step(entry, log)) return false;
+  if (machine_.is_put_aside()) return true;
   is_member_ |= self != Incarnation{} && entry.poll.turnout[index].incarnation == self;
   on_progress();
   return true;

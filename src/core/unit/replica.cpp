@@ -60,12 +60,16 @@ void Replica::offer_itself() {
 
 void Replica::serve(const Moment& moment) {
   const LocalTime now = moment.now;
-  heard_.count_silence(cycle_);
+  if (!awaits_law()) heard_.count_silence(cycle_);
   if (follower_.has_state()) laws().prepare(follower_.state().law.fingerprint);
   laws().prepare(persister_.state().configuration.law);  // a switch to it may still be waiting
   reserve_cycles();
   find_base(now);
   follow_log();
+  if (awaits_law()) {
+    has_served_ = false;
+    return;
+  }
   orders_.discard_stale(cycle_);
   vote(now);
   answer_requests();
@@ -132,6 +136,7 @@ void Replica::follow_log() {
     if (entry == nullptr) break;
     if (steps == 1) output_.count(Branch::caught_up);
     is_sound = step(*entry);
+    if (awaits_law()) break;
   }
   if (!is_sound) {
     if (!follower_.machine().is_law_lost()) log_event(EventKind::corrupt);
@@ -180,6 +185,7 @@ bool Replica::step(const LogEntry& entry) {
       may_be_deputy() ? follower_.digest_after(entry, log, trial_room_) : std::nullopt;
   if (!follower_.step(entry, self, may_join ? links_.incarnation() : Incarnation{}, log))
     return false;
+  if (awaits_law()) return true;
   // A law that differs from call to call must still get to vote, or it would never be blamed.
   if (foreseen && *foreseen != follower_.machine().digest() && !follower_.has_just_replayed() &&
       follower_.replay(build_.formats)) {

@@ -135,9 +135,23 @@ bool StateMachine::step(const LogEntry& entry, ReplicaLog& log) {
   return step(entry, note ? &*note : nullptr, log);
 }
 
+// Only a hosted law puts a step aside, and this may be the step that switches to one.
+bool StateMachine::step(const LogEntry& entry, const Note* note, ReplicaLog& log) {
+  is_put_aside_ = false;
+  const bool may_switch = state_.configuration().law != state_.law.fingerprint ||
+                          (note != nullptr && note->reconfiguration);
+  if (hosted_ == nullptr && !may_switch) return step_twice(entry, note, log);
+  const StateMachine before = *this;
+  const bool is_sound = step_twice(entry, note, log);
+  if (!is_put_aside_) return is_sound;
+  *this = before;
+  is_put_aside_ = true;
+  return true;
+}
+
 // The last state of a run may become the next run's base without a pair having checked it. So all
 // but the law is stepped twice, and a bit that flips meanwhile costs the replica its state.
-bool StateMachine::step(const LogEntry& entry, const Note* note, ReplicaLog& log) {
+bool StateMachine::step_twice(const LogEntry& entry, const Note* note, ReplicaLog& log) {
   const StepLog before{state_};
   const std::int64_t cycles = state_.place == Place{} ? 0 : entry.cycle - state_.cycle;
   const Cycle released = orders_in_force(state_).released_stop;
@@ -150,6 +164,7 @@ bool StateMachine::step(const LogEntry& entry, const Note* note, ReplicaLog& log
   constexpr std::int64_t most_cycles = std::numeric_limits<std::int32_t>::max();
   run_law(entry, cycle_length_ * std::clamp<std::int64_t>(cycles, 0, most_cycles),
           orders_in_force(state_).released_stop != released);
+  if (is_put_aside_) return false;
   digest_ = present_digest();
   if (!agree(first, state_)) return false;
   before.write(log, state_, digest_, requests_);
@@ -189,7 +204,7 @@ std::optional<Hash> StateMachine::digest_after(const LogEntry& entry, ReplicaLog
   StateMachine copy = *this;
   copy.laws_.hosted = {};  // the entry may switch to one
   const std::size_t logged = log.size();
-  const bool has_stepped = copy.step(entry, log);
+  const bool has_stepped = copy.step(entry, log) && !copy.is_put_aside_;
   log.resize(logged);
   // A hosted law that does not go back ends with another digest, and so is not trusted.
   if (hosted_ != nullptr) std::ignore = hosted_->restore(hosted_before);
@@ -310,6 +325,7 @@ void StateMachine::run_law(const LogEntry& entry, Duration elapsed, bool is_rest
   if (fault == LawFault::none && law() != nullptr) result = law()->step(input);
   fault = result.fault;
   is_law_lost_ = result.lost;
+  is_put_aside_ = result.is_put_aside;
   // A fault is on no disk, so it counts as held by the law until the turbine has latched a trip.
   if (fault == LawFault::none || entry.has_tripped())
     state_.law.may_hold_stop = result.may_hold_stop;
@@ -321,7 +337,7 @@ void StateMachine::run_law(const LogEntry& entry, Duration elapsed, bool is_rest
 // Makes the law that the state names the running one, with a blank state.
 void StateMachine::load_law() {
   built_in_.reset();
-  is_law_lost_ = false;
+  is_law_lost_ = is_put_aside_ = false;
   hosted_ = laws_.find_hosted(state_.law.fingerprint);
   if (hosted_ != nullptr) return hosted_->reset();
   const InstalledLaw* installed = find_law(laws_.installed, state_.law.fingerprint);

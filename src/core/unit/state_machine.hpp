@@ -76,6 +76,7 @@ class StateMachine {
   // The digest of the law's state, if that is intact and a base must keep it; otherwise zero.
   [[nodiscard]] Hash law_to_keep() const;
   // Returns false if the state is lost: to a flipped bit, or with this replica's copy of the law.
+  // If the law puts its step aside, nothing changes, and the entry must be stepped again.
   [[nodiscard]] bool step(const LogEntry& entry, ReplicaLog& log);
   // Steps a copy, and leaves `log` as it was. A hosted law cannot be copied, so it is stepped and
   // then put back from a checkpoint in `room`. Gives nothing if the entry replaces the law.
@@ -102,11 +103,13 @@ class StateMachine {
 
   [[nodiscard]] const AvailableLaws& laws() const { return laws_; }
   [[nodiscard]] bool is_law_lost() const { return is_law_lost_; }
+  [[nodiscard]] bool is_put_aside() const { return is_put_aside_; }  // the last step
   Region law_memory() { return law() != nullptr ? law()->memory() : Region{}; }
   void add_regions(Regions& regions);
 
  private:
   bool step(const LogEntry& entry, const Note* note, ReplicaLog& log);
+  bool step_twice(const LogEntry& entry, const Note* note, ReplicaLog& log);
   void step_agreed(const LogEntry& entry, const Note* note);
   void apply(const Note& note);
   void reconfigure(const Configuration& wanted);
@@ -133,6 +136,7 @@ class StateMachine {
   GroundState state_;
   NoteKey key_{};
   bool is_law_lost_ = false;
+  bool is_put_aside_ = false;
   std::uint8_t damage_mark_ = 0;
   Hash digest_{};
   Requests requests_;

@@ -12,7 +12,7 @@ target_compile_options(tidal-law-runtime PRIVATE -fno-builtin -fno-exceptions -U
 
 # Its own addresses are fixed too, since the library's stack holds some of them.
 add_executable(tidal-law-host main.cpp confinement.cpp guarded_call.cpp imaginary_machine.cpp
-                              loading.cpp pages.cpp scrubber.cpp)
+                              loading.cpp own_memory.cpp pages.cpp scrubber.cpp)
 target_link_libraries(tidal-law-host PRIVATE PkgConfig::seccomp)
 target_link_options(tidal-law-host PRIVATE -no-pie -static-libstdc++ -static-libgcc)
 add_dependencies(tidal-law-host tidal-law-runtime)

@@ -19,6 +19,7 @@
 #include "law/host/guarded_call.hpp"
 #include "law/host/imaginary_machine.hpp"
 #include "law/host/loading.hpp"
+#include "law/host/scratch.hpp"
 
 namespace tidal::law {
 namespace {
@@ -29,7 +30,6 @@ struct ConfinementState {
   HostMailbox* mailbox;
   HostStage stage;
   std::size_t objects;
-  std::array<char, 1024> looked_for;  // a file, in vain, during this call
 } confinement;
 
 // Every file that the library or the dynamic linker can read. The latter's names begin with a
@@ -40,6 +40,10 @@ const sigset_t no_signals{};
 constexpr int first_scratch_descriptor = 500;  // above those of a law's files
 constexpr off_t largest_scratch_bytes = 16 * mib;
 constexpr int log_descriptor = 1'000;  // which is never open: reading from it is a fault
+// A page that a started library made writable by itself would escape the search for its changes. So
+// the host passes this as a further argument, which only the filter reads.
+constexpr scmp_datum_t hosts_mark = 0x7469'6461'6c2d'6c61;
+constexpr scmp_arg_cmp not_executable{2, SCMP_CMP_MASKED_EQ, PROT_EXEC, 0};
 constexpr int ordinary_policy = SCHED_OTHER | SCHED_RESET_ON_FORK;
 
 class SystemCallFilter {
@@ -61,7 +65,6 @@ class SystemCallFilter {
     allow({SYS_rt_sigreturn, SYS_restart_syscall, SYS_exit, SYS_clock_gettime, SYS_setitimer});
     allow_if(SYS_futex, {0, SCMP_CMP_EQ, reinterpret_cast<scmp_datum_t>(confinement.mailbox)});
     allow_if(SYS_rt_sigprocmask, {1, SCMP_CMP_EQ, reinterpret_cast<scmp_datum_t>(&no_signals)});
-    allow_if(SYS_mprotect, {2, SCMP_CMP_MASKED_EQ, PROT_EXEC, 0});
     allow_if(SYS_sched_setscheduler, {0, SCMP_CMP_EQ, 0}, {1, SCMP_CMP_EQ, ordinary_policy});
     return ok_ && seccomp_load(rules_.get()) == 0;
   }
@@ -236,7 +239,7 @@ greg_t take_output(greg_t descriptor, std::span<const iovec> parts) {
 std::optional<greg_t> open_later(std::string_view path, greg_t flags) {
   if (is_asked_for_by_libc(path)) return -ENOENT;
   if ((flags & O_CREAT) == 0 && !is_scratch(flags)) return std::nullopt;
-  if (path == confinement.looked_for.data()) confinement.looked_for.front() = '\0';
+  if (path == call_scratch.looked_for.data()) call_scratch.looked_for.front() = '\0';
   return log_descriptor;
 }
 
@@ -244,8 +247,8 @@ std::optional<greg_t> open_later(std::string_view path, greg_t flags) {
 greg_t look_for_later(std::string_view path) {
   if (path.empty()) return -EBADF;
   if (is_standard_folder(path)) return 0;
-  if (confinement.looked_for.front() == '\0' && !is_asked_for_by_libc(path)) {
-    append_text(confinement.looked_for, path);
+  if (call_scratch.looked_for.front() == '\0' && !is_asked_for_by_libc(path)) {
+    append_text(call_scratch.looked_for, path);
   }
   return -ENOENT;
 }
@@ -298,6 +301,7 @@ bool confine_for_start_up(HostMailbox& mailbox, std::span<char* const> input_nam
   filter.allow({SYS_read, SYS_pread64, SYS_lseek, SYS_close, SYS_close_range, SYS_fcntl, SYS_fstat,
                 SYS_memfd_create, SYS_sendfile, SYS_munmap, SYS_madvise, SYS_brk, SYS_prctl,
                 SYS_seccomp, SYS_mlockall});
+  filter.allow_if(SYS_mprotect, not_executable);
   filter.allow_if(SYS_pwritev, {0, SCMP_CMP_GE, first_scratch_descriptor});
   // Shared memory would be common to all the copies of a template.
   filter.allow_if(SYS_mmap, {0, SCMP_CMP_NE, 0}, {3, SCMP_CMP_MASKED_EQ, MAP_SHARED, 0});
@@ -318,14 +322,15 @@ bool confine_for_good() {
   confinement.stage = HostStage::running;
   SystemCallFilter filter;
   filter.allow({SYS_brk});  // for the host's own heap; the library's libc has none
+  filter.allow_if(SYS_mprotect, not_executable, {3, SCMP_CMP_EQ, hosts_mark});
   return filter.load();
 }
 
-void begin_confined_call() { confinement.looked_for.front() = '\0'; }
+void begin_confined_call() { call_scratch.looked_for.front() = '\0'; }
 
 void end_confined_call() {
-  if (confinement.looked_for.front() == '\0') return;
-  abandon_call("it looked for a file after start-up: ", confinement.looked_for.data());
+  if (call_scratch.looked_for.front() == '\0') return;
+  abandon_call("it looked for a file after start-up: ", call_scratch.looked_for.data());
 }
 
 void answer_system_call(const siginfo_t& info, greg_t* registers) {
@@ -353,6 +358,10 @@ void end_process() {
   const sched_param ordinary{};
   sched_setscheduler(0, ordinary_policy, &ordinary);
   for (;;) syscall(SYS_exit, 1);
+}
+
+bool protect(std::uintptr_t address, std::size_t bytes, int access) {
+  return syscall(SYS_mprotect, address, bytes, std::int64_t{access}, hosts_mark) == 0;
 }
 
 void unblock_signals() { syscall(SYS_rt_sigprocmask, SIG_SETMASK, &no_signals, nullptr, 8); }

@@ -32,6 +32,7 @@ void answer_system_call(const siginfo_t& info, greg_t* registers);
 
 // The filters refuse these to a library, so the host has its own way to ask.
 [[noreturn]] void end_process();
+bool protect(std::uintptr_t address, std::size_t bytes, int access);
 void unblock_signals();
 
 }  // namespace tidal::law

@@ -5,24 +5,23 @@
 #include <xmmintrin.h>
 
 #include <algorithm>
-#include <csetjmp>
+#include <chrono>
 #include <cstring>
 
 #include "law/host/confinement.hpp"
+#include "law/host/scratch.hpp"
 
 // Calls `function` with the stack pointer at `top`. A function saves its caller's registers on its
-// stack, where a careless library can find them, so none may hold a value of this process.
+// stack, where a careless library can find them, so none may hold a value of this process. The
+// flags are cleared afterwards, since one of them would make the host copy backwards.
 extern "C" void call_on_stack(void (*function)(), std::uintptr_t top);
 asm(R"(
-  .pushsection .bss
-  .lcomm host_stack_pointer, 8
-  .popsection
   .pushsection .text
 call_on_stack:
   .irp register, rbx, rbp, r12, r13, r14, r15
   push %\register
   .endr
-  mov %rsp, host_stack_pointer(%rip)
+  mov %rsp, call_scratch(%rip)
   mov %rsi, %rsp
   .irp register, rax, rbx, rcx, rdx, rbp, r8, r9, r10, r11, r12, r13, r14, r15
   xor %\register, %\register
@@ -32,7 +31,9 @@ call_on_stack:
   .endr
   fninit
   call *%rdi
-  mov host_stack_pointer(%rip), %rsp
+  mov call_scratch(%rip), %rsp
+  pushq $0
+  popfq
   .irp register, r15, r14, r13, r12, rbp, rbx
   pop %\register
   .endr
@@ -41,33 +42,32 @@ call_on_stack:
 )");
 
 namespace tidal::law {
+
+CallScratch call_scratch;
+static_assert(offsetof(CallScratch, host_stack_pointer) == 0);
+
 namespace {
 
 struct GuardState {
   HostMailbox* mailbox;
   WrittenPages* pages;
-  volatile std::sig_atomic_t calling;
-  volatile std::sig_atomic_t pause_period_us;  // zero between requests
-  sigjmp_buf way_out;
-  std::array<char, 256> printed;
-  std::array<std::byte, std::size_t{64} * 1024> signal_stack;
 } guard;
 
 constexpr unsigned default_floating_point_mode = 0x1f80;
 
 [[noreturn]] void leave_call(HostAnswer answer, std::string_view cause, std::string_view detail) {
   // A fault outside a call is the host's own. The caller will find the process gone.
-  if (guard.calling == 0) end_process();
-  guard.calling = 0;
+  if (call_scratch.calling == 0) end_process();
+  call_scratch.calling = 0;
   std::span<char> text = guard.mailbox->cause;
   text.front() = '\0';
   append_text(text, cause);
   append_text(text, detail);
-  if (guard.printed.front() != '\0') {
+  if (call_scratch.printed.front() != '\0') {
     append_text(text, ", after printing: ");
-    append_text(text, guard.printed.data());
+    append_text(text, call_scratch.printed.data());
   }
-  siglongjmp(guard.way_out, static_cast<int>(answer));  // NOLINT(cert-err52-cpp): from a signal
+  siglongjmp(call_scratch.way_out, static_cast<int>(answer));  // NOLINT(cert-err52-cpp): from a signal
 }
 
 // CPUID faults only while the processor is hidden. It then shows the oldest x86-64 there is.
@@ -87,7 +87,10 @@ bool emulate_cpuid(const siginfo_t& info, greg_t* registers) {
 
 void on_memory_fault(const siginfo_t& info, greg_t* registers) {
   const auto address = reinterpret_cast<std::uintptr_t>(info.si_addr);
-  if (info.si_code == SEGV_ACCERR && guard.pages->allow_write(address)) return;
+  if (info.si_code == SEGV_ACCERR && guard.pages->allow_write(address)) {
+    call_scratch.call_began_us = now_us();  // this time is the host's, and its pages are limited
+    return;
+  }
   if (emulate_cpuid(info, registers)) return;
   const bool overflowed = static_cast<std::uintptr_t>(registers[REG_RSP]) < stack_address + 256;
   abandon_call(overflowed ? "it overflowed its stack of 8 MiB" : "it used a bad address");
@@ -99,20 +102,47 @@ void set_alarm(int after_us) {
 }
 
 void pause_request() {
-  if (guard.pause_period_us == 0) return;
   const int error = errno;
   sleep_during_turn(*guard.mailbox, guard.mailbox->turn, nullptr);
-  set_alarm(guard.pause_period_us);
+  set_alarm(call_scratch.pause_period_us);
   errno = error;
+}
+
+// Setting a timer costs a virtual machine more than a call does. So one timer serves all the calls
+// that follow each other closely, and ticks seldom until one of them has been slow.
+void on_tick() {
+  constexpr int limits_between_ticks = 8;
+  constexpr int longest_gap_us = 100;
+  constexpr int margin_us = 10;
+  const std::int64_t age_us = now_us() - call_scratch.call_began_us;
+  if (call_scratch.put_aside_after_us == 0 && age_us > longest_gap_us) {
+    call_scratch.is_ticking = 0;
+    call_scratch.is_wary = 0;
+    return;
+  }
+  const auto limit_us = static_cast<int>(guard.mailbox->put_aside_after_us);
+  const bool is_late = call_scratch.calling != 0 && age_us >= limit_us;
+  if (is_late) call_scratch.is_wary = 1;
+  const int spent_us = call_scratch.calling != 0 && !is_late ? static_cast<int>(age_us) : 0;
+  const int error = errno;
+  set_alarm(margin_us + (call_scratch.is_wary != 0 ? limit_us - spent_us
+                                                   : limits_between_ticks * limit_us));
+  errno = error;
+  if (is_late) leave_call(HostAnswer::put_aside, "it was slow", {});
+}
+
+void on_alarm() {
+  if (call_scratch.pause_period_us != 0) return pause_request();
+  if (call_scratch.is_ticking != 0) on_tick();
 }
 
 void on_signal(int signal, siginfo_t* info, void* context) {
   greg_t* registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
   if (signal == SIGSEGV) return on_memory_fault(*info, registers);
   if (signal == SIGSYS) return answer_system_call(*info, registers);
-  if (signal == SIGALRM) return pause_request();
+  if (signal == SIGALRM) return on_alarm();
   if (signal == overdue_signal) {
-    if (guard.calling == 0 || guard.mailbox->overdue_request != guard.mailbox->turn) return;
+    if (call_scratch.calling == 0 || guard.mailbox->overdue_request != guard.mailbox->turn) return;
     leave_call(HostAnswer::overran, "a call did not return within its time", {});
   }
   if (heap_header().exhausted != 0)
@@ -127,40 +157,58 @@ void on_signal(int signal, siginfo_t* info, void* context) {
 void install_guard(HostMailbox& mailbox, WrittenPages& pages) {
   guard.mailbox = &mailbox;
   guard.pages = &pages;
-  const stack_t stack{.ss_sp = guard.signal_stack.data(), .ss_size = guard.signal_stack.size()};
+  const stack_t stack{.ss_sp = call_scratch.signal_stack.data(), .ss_size = call_scratch.signal_stack.size()};
   sigaltstack(&stack, nullptr);
   struct sigaction action {};
   action.sa_sigaction = on_signal;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_NODEFER;
-  // A call must not be ended halfway through saving a page.
+  // A call must not be ended halfway through saving a page. The page would be listed and still
+  // read-only, and the host would crash as it put the page back.
   sigaddset(&action.sa_mask, overdue_signal);
+  sigaddset(&action.sa_mask, SIGALRM);
   for (const int signal :
        {SIGSEGV, SIGSYS, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGALRM, overdue_signal}) {
     sigaction(signal, &action, nullptr);
   }
 }
 
+std::int64_t now_us() {
+  return std::chrono::steady_clock::now().time_since_epoch() / std::chrono::microseconds{1};
+}
+
+HostAnswer with_ticks(HostAnswer (*request)()) {
+  call_scratch.put_aside_after_us = static_cast<int>(guard.mailbox->put_aside_after_us);
+  if (call_scratch.is_ticking == 0) {
+    call_scratch.is_ticking = 1;
+    on_tick();
+  }
+  const HostAnswer answer = request();
+  call_scratch.put_aside_after_us = 0;
+  return answer;
+}
+
 HostAnswer with_pauses(HostAnswer (*request)()) {
   const auto period_us = static_cast<int>(guard.mailbox->pause_period_us);
   if (period_us == 0) return request();
-  guard.pause_period_us = period_us;
+  call_scratch.is_ticking = 0;
+  call_scratch.pause_period_us = period_us;
   set_alarm(period_us);
   const HostAnswer answer = request();
-  guard.pause_period_us = 0;
+  call_scratch.pause_period_us = 0;
   set_alarm(0);
   return answer;
 }
 
 HostAnswer guarded_call(void (*function)()) {
-  guard.printed.front() = '\0';
-  if (const int answer = sigsetjmp(guard.way_out, 0)) {  // NOLINT(cert-err52-cpp)
+  call_scratch.printed.front() = '\0';
+  if (const int answer = sigsetjmp(call_scratch.way_out, 0)) {  // NOLINT(cert-err52-cpp)
     unblock_signals();
     return static_cast<HostAnswer>(answer);
   }
   _mm_setcsr(default_floating_point_mode);
-  guard.calling = 1;
+  call_scratch.calling = 1;
   call_on_stack(function, stack_address + stack_bytes);
-  guard.calling = 0;
+  call_scratch.calling = 0;
   return HostAnswer::done;
 }
 
@@ -169,7 +217,7 @@ void abandon_call(std::string_view cause, std::string_view detail) {
 }
 
 void note_printed(std::string_view text) {
-  std::array<char, 256>& kept = guard.printed;
+  std::array<char, 256>& kept = call_scratch.printed;
   std::size_t size = std::strlen(kept.data());
   for (const char each : text) {
     const char shown = each > ' ' && each <= '~' ? each : ' ';

@@ -16,6 +16,11 @@ void install_guard(HostMailbox& mailbox, WrittenPages& pages);
 // has been stopped.
 HostAnswer with_pauses(HostAnswer (*request)());
 
+// In place of that, for a shared host: a call is put aside at the first tick that finds it late.
+// It is timed from the scratch's `call_began_us`.
+HostAnswer with_ticks(HostAnswer (*request)());
+std::int64_t now_us();
+
 // Unless it answers `done`, the mailbox has the cause.
 HostAnswer guarded_call(void (*function)());
 

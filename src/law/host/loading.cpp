@@ -4,6 +4,7 @@
 #include <link.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <cstring>
 
 #include "law/host/guarded_call.hpp"
@@ -65,6 +66,11 @@ DisconFunction load_library() {
   void* function = dlsym(library, "DISCON");
   if (function == nullptr) abandon_call("it exports no function named DISCON");
   return reinterpret_cast<DisconFunction>(function);
+}
+
+int* errno_of_library() {
+  void* function = dlsym(library, "__errno_location");
+  return function != nullptr ? reinterpret_cast<int* (*)()>(function)() : &errno;
 }
 
 bool track_globals(WrittenPages& pages) {

@@ -16,6 +16,7 @@ using DisconFunction = void (*)(float* records, std::int32_t* failure, const cha
 
 // Must run within a guarded call, which it abandons if it fails.
 DisconFunction load_library();
+int* errno_of_library();  // which has a libc of its own
 
 // Tracks the globals of all that was loaded. Returns false if they are too many.
 [[nodiscard]] bool track_globals(WrittenPages& pages);

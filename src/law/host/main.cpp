@@ -1,4 +1,4 @@
-// tidal-law-host: one DISCON library in a process of its own. law/hosted_library.hpp starts it, and
+// tidal-law-host: one DISCON library in a confined process. law/hosted_library.hpp starts it, and
 // says why. It starts the library up, and then answers the requests in its mailbox. A template
 // forks instead, and its copies do that.
 #include <asm/prctl.h>
@@ -15,6 +15,8 @@
 #include "law/host/confinement.hpp"
 #include "law/host/guarded_call.hpp"
 #include "law/host/loading.hpp"
+#include "law/host/own_memory.hpp"
+#include "law/host/scratch.hpp"
 
 namespace tidal::law {
 namespace {
@@ -22,23 +24,31 @@ namespace {
 HostMailbox* mailbox = nullptr;
 WrittenPages pages;
 Scrubber scrubber;
+OwnMemory own_memory;
 DisconFunction discon = nullptr;
-
-// The library's state as the last request left it, and room to find it again.
-decltype(HostMailbox::state) left_state;
-decltype(HostMailbox::state) found_state;
-std::size_t left_words = 0;
+int* library_errno = nullptr;
 
 // A bit that has flipped meanwhile may have flipped in another replica too, and the two would then
-// outvote the sound one. A replica that loses its library votes for nothing, and joins again.
+// outvote the sound one. So the host ends, and its caller must find another.
 void end_if_damaged() {
   constexpr std::size_t scrubbed_pages = 2;  // so that a pass over ROSCO takes ten seconds
-  if (!scrubber.are_next_intact(pages, scrubbed_pages) ||
-      pages.write_difference(found_state) != left_words ||
-      !std::ranges::equal(std::span{found_state}.first(left_words),
-                          std::span{left_state}.first(left_words))) {
-    end_process();
+  pages.prefetch();
+  if (!scrubber.are_next_intact(pages, scrubbed_pages) || !pages.write_difference({})) end_process();
+}
+
+// A group's calls follow each other within microseconds, so the first of them checks for all.
+void begin_shared_call() {
+  constexpr std::int64_t longest_unchecked_gap_us = 100;
+  constexpr std::uint32_t most_unchecked_calls = 64;
+  const std::int64_t last_began_us = call_scratch.call_began_us;
+  call_scratch.call_began_us = now_us();
+  if (call_scratch.call_began_us - last_began_us < longest_unchecked_gap_us &&
+      ++call_scratch.unchecked_calls < most_unchecked_calls) {
+    return;
   }
+  call_scratch.unchecked_calls = 0;
+  end_if_damaged();
+  call_scratch.call_began_us = now_us();
 }
 
 // The kernel sends SIGIO, which ends this process, when the caller's end of the lifeline closes.
@@ -121,9 +131,11 @@ HostAnswer start_up(std::span<char* const> input_names) {
   if (mailbox->hide_processor != 0 && syscall(SYS_arch_prctl, ARCH_SET_CPUID, 0) != 0) {
     mailbox->hide_processor = 0;
   }
+  const int maps = open("/proc/self/maps", O_RDONLY);
   if (!confine_for_start_up(*mailbox, input_names)) return refuse("this kernel cannot confine it");
   const HostAnswer answer = guarded_call([] {
     discon = load_library();
+    library_errno = errno_of_library();
     finish_loading();
     call_discon();
   });
@@ -134,6 +146,8 @@ HostAnswer start_up(std::span<char* const> input_names) {
     return refuse("it is too large: it has more than 32 MiB of globals");
   }
   if (!scrub_library(scrubber)) return refuse("it is too large: it loads more than 1 GiB");
+  own_memory.find(maps);
+  mailbox->heap_bytes = heap_header().used_bytes;
   return HostAnswer::done;
 }
 
@@ -143,8 +157,8 @@ HostAnswer prepare_for_calls() {
 }
 
 void give_turn(std::uint32_t turn) {
-  mailbox->written_pages = static_cast<std::uint32_t>(pages.count());
-  mailbox->heap_bytes = mailbox->answer == HostAnswer::done ? heap_header().used_bytes : 0;
+  mailbox->written_pages = static_cast<std::uint16_t>(pages.count());
+  mailbox->is_crowded = pages.is_crowded() ? 1 : 0;
   mailbox->turn = turn;
   if (mailbox->caller_sleeps != 0) wake_other_side(*mailbox);
 }
@@ -189,46 +203,69 @@ void make_copies() {
   }
 }
 
-HostAnswer step() {
-  using Clock = std::chrono::steady_clock;
-  // In service nobody reads the times, and the clock's pages would be cold.
-  const auto now = [] {
-    return mailbox->pause_period_us == 0 ? Clock::now() : Clock::time_point{};
-  };
-  const Clock::time_point began = now();
-  pages.prefetch();
-  end_if_damaged();
+std::span<std::uint64_t> given_state() {
+  return std::span{mailbox->state}.first(mailbox->state_words);
+}
+
+HostAnswer check_state() {
+  return pages.is_difference(given_state()) ? HostAnswer::done : refuse("that is no state of it");
+}
+
+HostAnswer call_from_given_state() {
+  if (check_state() != HostAnswer::done) return HostAnswer::refused;
+  if (!pages.apply(given_state())) return refuse("its state has too many pages to share a host");
   put_inputs();
-  HostAnswer answer = guarded_call(call_discon);
+  *library_errno = 0;  // it is no part of the state, and many libraries test it without clearing it
+  const HostAnswer answer = guarded_call(call_discon);
+  if (own_memory.is_frozen()) own_memory.restore_thread();
   pages.wipe_stack();
   for (NumberedValue& output :
        std::span{mailbox->records}.subspan(mailbox->input_count, mailbox->output_count)) {
     output.value = record(output.number);
   }
-  const Clock::time_point called = now();
-  std::optional<std::size_t> words;
-  if (answer == HostAnswer::done) {
-    words = pages.write_difference(mailbox->state);
-    if (!words)
-      answer = refuse("its state is too large, or leaks: over 64 KiB have changed",
-                      HostAnswer::out_of_memory);
+  mailbox->heap_bytes = heap_header().used_bytes;
+  return answer;
+}
+
+HostAnswer take_next_state() {
+  const std::optional<std::size_t> words = pages.write_difference(mailbox->state);
+  if (!words) {
+    return refuse("its state is too large, or leaks: over 64 KiB have changed",
+                  HostAnswer::out_of_memory);
   }
-  if (!words) pages.forget();
-  left_words = words.value_or(0);
-  std::copy_n(mailbox->state.begin(), left_words, left_state.begin());
-  mailbox->state_words = static_cast<std::uint32_t>(left_words);
+  mailbox->state_words = static_cast<std::uint32_t>(*words);
+  pages.undo(given_state());
+  return HostAnswer::done;
+}
+
+HostAnswer step() {
+  using Clock = std::chrono::steady_clock;
+  // In service nobody reads the times, and the clock's pages would be cold.
+  const bool is_timed = mailbox->pause_period_us == 0 && mailbox->put_aside_after_us == 0;
+  const auto now = [is_timed] { return is_timed ? Clock::now() : Clock::time_point{}; };
+  const Clock::time_point began = now();
+  own_memory.is_frozen() ? begin_shared_call() : end_if_damaged();
+  HostAnswer answer = call_from_given_state();
+  const Clock::time_point called = now();
+  if (answer == HostAnswer::done) answer = take_next_state();
+  if (answer != HostAnswer::done) pages.forget();
   mailbox->call_ns = (called - began).count();
   mailbox->scan_ns = (now() - called).count();
   return answer;
 }
 
-HostAnswer restore() {
-  if (pages.restore(std::span{mailbox->state}.first(mailbox->state_words))) {
-    left_words = pages.write_difference(left_state).value_or(0);
-    return HostAnswer::done;
+// It is not inlined, so that no value lives on the stack from one request to the next.
+[[gnu::noinline]] void answer_request() {
+  const std::uint32_t turn = call_scratch.turn += 2;
+  give_turn(turn);
+  while (mailbox->turn == turn) sleep_during_turn(*mailbox, turn, nullptr);
+  if (mailbox->is_shared != 0 && !own_memory.is_frozen()) {
+    pages.share();
+    const auto frame = reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0));
+    if (!own_memory.freeze(frame + page_bytes / 2)) end_process();
   }
-  pages.write_difference(mailbox->state);  // the request has overwritten it
-  return HostAnswer::refused;
+  const auto timed = mailbox->put_aside_after_us != 0 ? with_ticks : with_pauses;
+  mailbox->answer = timed(mailbox->task == HostTask::call ? step : check_state);
 }
 
 [[noreturn]] void serve(std::span<char* const> input_names) {
@@ -240,11 +277,9 @@ HostAnswer restore() {
     if (mailbox->is_template != 0) make_copies();
     mailbox->answer = prepare_for_calls();
   }
-  for (std::uint32_t turn = 2;; turn += 2) {
-    give_turn(turn);
-    while (mailbox->turn == turn) sleep_during_turn(*mailbox, turn, nullptr);
-    mailbox->answer = with_pauses(mailbox->task == HostTask::call ? step : restore);
-  }
+  // The environment, which a library can read, then shares no page with a frame that is written.
+  asm volatile("" : : "r"(alloca(2 * page_bytes)) : "memory");
+  for (;;) answer_request();
 }
 
 }  // namespace

@@ -6,6 +6,8 @@
 #include <bit>
 #include <cstring>
 
+#include "law/host/confinement.hpp"
+
 namespace tidal::law {
 namespace {
 
@@ -36,8 +38,9 @@ std::uint64_t used_lines_of(const std::uint64_t* page, std::uintptr_t later_page
   return lines;
 }
 
-bool protect(std::uintptr_t address, std::size_t bytes, int access) {
-  return mprotect(at_address<void>(address), bytes, access) == 0;
+// Most runs have a word or two, for which a call of memcpy would take several times as long.
+void copy_words(const std::uint64_t* from, std::size_t count, volatile std::uint64_t* to) {
+  for (std::size_t word = 0; word < count; ++word) to[word] = from[word];
 }
 
 }  // namespace
@@ -60,8 +63,21 @@ bool WrittenPages::is_tracked(std::uintptr_t address) const {
       [&](const TrackedRange& range) { return range.begin <= address && address < range.end; });
 }
 
+bool WrittenPages::is_crowded() const {
+  return count_ >= most_shared_pages || stack_count_ >= most_shared_stack_pages;
+}
+
 bool WrittenPages::allow_write(std::uintptr_t address) {
   const std::uintptr_t page = address / page_bytes * page_bytes;
+  if (!is_shared_) return add(page);
+  const auto self = reinterpret_cast<std::uintptr_t>(this);
+  if (is_crowded() || !protect(self, sizeof *this, PROT_READ | PROT_WRITE)) return false;
+  const bool is_added = add(page);
+  if (!protect(self, sizeof *this, PROT_READ)) end_process();
+  return is_added;
+}
+
+bool WrittenPages::add(std::uintptr_t page) {
   if (page - stack_address < stack_bytes) {
     auto* const end = stack_pages_.begin() + stack_count_;
     if (std::find(stack_pages_.begin(), end, page) != end) return false;
@@ -85,7 +101,7 @@ const std::uint64_t* WrittenPages::as_after_start_up(std::uintptr_t page) const 
                                                         : at_address<std::uint64_t>(page);
 }
 
-void WrittenPages::wipe_stack() {
+void WrittenPages::wipe_stack() const {
   for (const std::uintptr_t page : std::span{stack_pages_}.first(stack_count_)) {
     std::memset(at_address<void>(page), 0, page_bytes);
   }
@@ -93,25 +109,25 @@ void WrittenPages::wipe_stack() {
 
 void WrittenPages::prefetch() const {
   for (const SavedPage& page : std::span{saved_}.first(count_)) {
-    for (std::uint64_t lines = page.last_used_lines; lines != 0; lines &= lines - 1) {
+    for (std::uint64_t lines = page.used_lines; lines != 0; lines &= lines - 1) {
       const int line = std::countr_zero(lines);
       __builtin_prefetch(at_address<const std::uint64_t>(page.address) + line * line_words);
-      if ((page.used_lines >> line & 1) != 0) __builtin_prefetch(page.copy + line * line_words);
+      __builtin_prefetch(page.copy + line * line_words);
     }
   }
 }
 
 // Most of a written page is zeros, as it was. So the copy is read only where it has anything else.
-std::optional<std::size_t> WrittenPages::write_difference(std::span<std::uint64_t> room) {
+std::optional<std::size_t> WrittenPages::write_difference(std::span<std::uint64_t> room) const {
   std::size_t size = 0;
-  for (SavedPage& page : std::span{saved_}.first(count_)) {
+  for (const SavedPage& page : std::span{saved_}.first(count_)) {
     const auto* now = at_address<const std::uint64_t>(page.address);
     const std::size_t page_start = (page.address - arena_address) / sizeof(std::uint64_t);
     const SavedPage& later = saved_[std::min<std::size_t>(&page - saved_.data() + 2, count_ - 1)];
-    page.last_used_lines = used_lines_of(now, later.address) | page.used_lines;
+    const std::uint64_t used = used_lines_of(now, later.address) | page.used_lines;
     WordRun run{};
     std::size_t header = 0;
-    for (std::uint64_t lines = page.last_used_lines; lines != 0; lines &= lines - 1) {
+    for (std::uint64_t lines = used; lines != 0; lines &= lines - 1) {
       const int line = std::countr_zero(lines);
       const std::size_t first = line * line_words;
       const auto* before = (page.used_lines >> line & 1) != 0 ? page.copy + first : zeros.data();
@@ -132,28 +148,47 @@ std::optional<std::size_t> WrittenPages::write_difference(std::span<std::uint64_
   return size;
 }
 
-bool WrittenPages::restore(std::span<const std::uint64_t> difference) {
-  for (auto rest = difference; !rest.empty();) {
-    const auto run = std::bit_cast<WordRun>(rest.front());
-    if (run.words >= rest.size() || run.first_word % page_words + run.words > page_words ||
-        !is_tracked(run.address())) {
+bool WrittenPages::is_difference(std::span<const std::uint64_t> words) const {
+  for (std::uintptr_t end = 0; !words.empty();) {
+    const auto run = std::bit_cast<WordRun>(words.front());
+    const bool is_new_page = run.address() / page_bytes != (end - 1) / page_bytes;
+    if (run.words == 0 || run.words >= words.size() || run.address() < end ||
+        run.first_word % page_words + run.words > page_words ||
+        (is_new_page && !is_tracked(run.address()))) {
       return false;
     }
-    rest = rest.subspan(1 + run.words);
-  }
-  revert();
-  for (auto rest = difference; !rest.empty();) {
-    const auto run = std::bit_cast<WordRun>(rest.front());
-    allow_write(run.address());
-    std::copy_n(rest.begin() + 1, run.words, at_address<std::uint64_t>(run.address()));
-    rest = rest.subspan(1 + run.words);
+    end = run.address() + run.words * sizeof(std::uint64_t);
+    words = words.subspan(1 + run.words);
   }
   return true;
+}
+
+bool WrittenPages::apply(std::span<const std::uint64_t> difference) {
+  for (std::size_t index = 0; !difference.empty();) {
+    const auto run = std::bit_cast<WordRun>(difference.front());
+    while (index < count_ && saved_[index].address + page_bytes <= run.address()) ++index;
+    const bool is_saved = index < count_ && saved_[index].address <= run.address();
+    if (!is_saved && !allow_write(run.address())) return false;
+    copy_words(&difference[1], run.words, at_address<std::uint64_t>(run.address()));
+    difference = difference.subspan(1 + run.words);
+  }
+  return true;
+}
+
+void WrittenPages::undo(std::span<const std::uint64_t> difference) const {
+  for (const SavedPage* page = saved_.data(); !difference.empty();) {
+    const auto run = std::bit_cast<WordRun>(difference.front());
+    while (page->address + page_bytes <= run.address()) ++page;
+    copy_words(page->copy + run.first_word % page_words, run.words,
+               at_address<std::uint64_t>(run.address()));
+    difference = difference.subspan(1 + run.words);
+  }
 }
 
 void WrittenPages::forget() {
   revert();
   wipe_stack();
+  if (is_shared_) return;
   for (const SavedPage& page : std::span{saved_}.first(count_)) {
     protect(page.address, page_bytes, PROT_READ);
   }
@@ -161,7 +196,7 @@ void WrittenPages::forget() {
   count_ = stack_count_ = 0;
 }
 
-void WrittenPages::revert() {
+void WrittenPages::revert() const {
   for (const SavedPage& page : std::span{saved_}.first(count_)) {
     std::memcpy(at_address<void>(page.address), page.copy, page_bytes);
   }

@@ -5,6 +5,8 @@
 // those pages are ever compared. The difference lists the words that now differ from their copies,
 // in the order of their addresses, so it does not depend on which pages a process happens to have
 // written before. The stack is no part of the state: what a call wrote there is wiped.
+//
+// Between calls the pages are as after start-up. Each call applies a difference, and undoes the next.
 #pragma once
 
 #include <optional>
@@ -26,20 +28,28 @@ class WrittenPages {
   // Where to read what this page held after start-up: the page itself, or else its copy.
   [[nodiscard]] const std::uint64_t* as_after_start_up(std::uintptr_t page) const;
 
-  void wipe_stack();
+  // From now on this object is read-only but while it saves a page, and it saves only so many.
+  void share() { is_shared_ = true; }
+  [[nodiscard]] bool is_crowded() const;
+
+  void wipe_stack() const;
 
   // A call finds its caches cold, and would miss them one line at a time. This asks for all at
   // once.
   void prefetch() const;
 
   // Returns the number of words, or nothing if they do not fit.
-  std::optional<std::size_t> write_difference(std::span<std::uint64_t> room);
+  [[nodiscard]] std::optional<std::size_t> write_difference(std::span<std::uint64_t> room) const;
 
-  // Changes nothing, and returns false, if this is no difference of the tracked pages.
-  [[nodiscard]] bool restore(std::span<const std::uint64_t> difference);
+  [[nodiscard]] bool is_difference(std::span<const std::uint64_t> words) const;
+  // Returns false, with the work half done, if it may not write one of the pages.
+  [[nodiscard]] bool apply(std::span<const std::uint64_t> difference);
+  // `difference` must be what `write_difference` has just found.
+  void undo(std::span<const std::uint64_t> difference) const;
 
   // Goes back to the state after start-up. A failed call may have written many pages, which should
-  // not slow the calls that follow, so all count as unwritten again.
+  // not slow the calls that follow, so all count as unwritten again. A shared host keeps them, since
+  // the next turbine needs most of them at once.
   void forget();
 
   [[nodiscard]] std::size_t count() const { return count_; }
@@ -56,14 +66,15 @@ class WrittenPages {
     std::uintptr_t address;
     const std::uint64_t* copy;
     std::uint64_t used_lines;       // a bit for each cache line of the copy that is not all zeros
-    std::uint64_t last_used_lines;  // likewise for the page or its copy, at the last scan
   };
 
-  void revert();
+  bool add(std::uintptr_t page);
+  void revert() const;
   [[nodiscard]] bool is_tracked(std::uintptr_t address) const;
 
   // These have no initializers. The one object is static, so it is zero, and costs only the pages
   // that are used.
+  bool is_shared_;
   std::size_t range_count_;
   std::size_t tracked_pages_;
   std::size_t count_;

@@ -1,5 +1,7 @@
 #include "law/host/scrubber.hpp"
 
+#include "law/host/scratch.hpp"
+
 namespace tidal::law {
 namespace {
 
@@ -22,9 +24,9 @@ bool Scrubber::add(std::uintptr_t begin, std::uintptr_t end) {
   return true;
 }
 
-bool Scrubber::are_next_intact(const WrittenPages& written, std::size_t pages) {
+bool Scrubber::are_next_intact(const WrittenPages& written, std::size_t pages) const {
   for (; pages > 0; --pages) {
-    const PageSum& page = sums_[next_++ % count_];
+    const PageSum& page = sums_[call_scratch.next_scrubbed_page++ % count_];
     if (sum_of(written.as_after_start_up(page.address)) != page.sum) return false;
   }
   return true;

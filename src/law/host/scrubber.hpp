@@ -13,7 +13,7 @@ class Scrubber {
   [[nodiscard]] bool add(std::uintptr_t begin, std::uintptr_t end);
 
   // A page that the library has written since is judged by the copy that `written` saved of it.
-  [[nodiscard]] bool are_next_intact(const WrittenPages& written, std::size_t pages);
+  [[nodiscard]] bool are_next_intact(const WrittenPages& written, std::size_t pages) const;
 
   [[nodiscard]] std::size_t count() const { return count_; }
 
@@ -25,7 +25,6 @@ class Scrubber {
 
   // These have no initializers, for the same reason as those of WrittenPages.
   std::size_t count_;
-  std::size_t next_;
   std::array<PageSum, 4 * arena_slot_bytes / page_bytes> sums_;
 };
 

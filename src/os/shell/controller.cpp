@@ -26,7 +26,7 @@ namespace {
 using Libraries = std::map<TurbineId, law::LibraryKeeper>;
 
 // A call that is late holds up no other controller, so its budget can leave much slack.
-Libraries libraries_for(const ControllerArgs& args) {
+Libraries libraries_for(const ControllerArgs& args, law::GroupLibraries& group) {
   Libraries libraries;
   for (const NodeConfig& unit : args.node.units) {
     const Timing& timing = unit.timetable.timing;
@@ -35,7 +35,7 @@ Libraries libraries_for(const ControllerArgs& args) {
                                    .call_budget = std::max<Duration>(2 * timing.slot, 2ms),
                                    .signals = unit.signals,
                                    .type = unit.type};
-    libraries.try_emplace(unit.self.unit, args.laws_folder, inherited::libraries, options,
+    libraries.try_emplace(unit.self.unit, args.laws_folder, group, options,
                           "turbine " + std::to_string(unit.self.unit));
   }
   return libraries;
@@ -275,7 +275,8 @@ void run_controller(const ChildContext& context) {
   limit_real_time_runs(std::max<Duration>(25 * first.node.timing().cycle, 250ms));
   installed_laws();  // fingerprints them now, under a guard of its own
   const LawGuard guard{law_budget(first.node.timing().slot)};
-  Libraries libraries = libraries_for(first);
+  law::GroupLibraries shared{inherited::libraries, static_cast<std::size_t>(first.node.units.front().group.size)};
+  Libraries libraries = libraries_for(first, shared);
   // A corrupted controller is replaced by a new incarnation, in the same process.
   while (!termination_requested()) {
     const auto args = context.args<ControllerArgs>();

@@ -3,6 +3,7 @@
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <netdb.h>
 #include <sched.h>
 #include <stdint.h>
 #include <stdlib.h>
@@ -38,6 +39,7 @@ static int calls;
 static char quirk[32], path[108];
 static volatile uint64_t table[TABLE_WORDS];
 static void* volatile kept[4];
+static volatile char* its_map;
 static int log_file = -1;
 
 static int is(const char* name) { return strcmp(quirk, name) == 0; }
@@ -161,6 +163,9 @@ static void return_a_log(float* records, char* output_name) {
 }
 
 static void at_start_up(int* failure, char* message) {
+  if (strstr(quirk, "writes_to_its_map") || is("unprotects") || is("scribbles")) {
+    its_map = mmap((void*)0x10000000, 1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  }
   if (is("reads")) {
     FILE* file = fopen(path, "r");
     if (file == NULL || fscanf(file, "%lf", &rated_nm) != 1) *failure = -1;
@@ -198,7 +203,11 @@ static void at_each_call(float* records) {
   if (is("logs")) table[0] = (uint64_t)(dprintf(log_file, "%d\n", calls) + printf("%d\n", calls));
   if (is("reads_the_tsc")) table[0] = __rdtsc();
   if (is("asks_the_processor")) table[0] = __builtin_cpu_supports("sse4.2") ? 1 : 2;
-  if (is("counts_in_errno")) table[0] = (uint64_t)++errno;
+  if (is("counts_in_h_errno")) table[0] = (uint64_t)++h_errno;
+  if (is("leaves_errno")) table[0] += (uint64_t)errno;
+  if (is("always_writes_to_its_map")) its_map[1] = 1;
+  if (is("writes_to_its_map") || is("unprotects") || is("scribbles"))
+    table[0] += (uint64_t)its_map[0] + table[TABLE_WORDS / 2] + (uint64_t)records[2000];
   if (is("leaks_slowly") && calls % 50 == 0) kept[0] = malloc(8);
   if (is("leaks_every_minute") && calls % 6100 == 6099) kept[0] = malloc((size_t)atoi(path));
   if (is("rarely_reads_the_tsc") && calls % 20000 == 19999) table[0] = __rdtsc();
@@ -237,10 +246,20 @@ static void once(float* records, int* failure, char* message) {
     kept[0] = malloc(15 << 20);
     for (int at = 0; at < 15 << 20; at += 4096) ((volatile char*)kept[0])[at] = 0;
   }
+  if (is("writes_to_its_map")) its_map[0] = 1;
+  if (is("scribbles")) table[TABLE_WORDS / 2] = 1, records[2000] = 1, *(volatile int*)kept[0] = 1;
+  if (is("unprotects")) {
+    mprotect((void*)((uintptr_t)&table[TABLE_WORDS / 2] / 4096 * 4096), 1, PROT_READ | PROT_WRITE);
+    table[TABLE_WORDS / 2] = 1;
+  }
+  if (is("ends_its_thread")) syscall(SYS_exit, 0);
   if (is("connects")) connect_to_path();
   if (is("sleeps")) sleep(100);
   while (is("hangs")) ++table[0];
   for (int index = 0; is("grows") && index < TABLE_WORDS; ++index) table[index] = 1;
+  if (is("dawdles_long")) {
+    for (int index = 0; index < 20000000; ++index) table[0] = table[0] * 3 + 1;
+  }
   if (is("dawdles")) {
     for (int index = 0; index < 200000; ++index) table[0] = table[0] * 3 + 1;
   }
@@ -259,4 +278,6 @@ void DISCON(float* records, int* failure, const char* input_name, char* output_n
   if (is("returns_a_log")) return_a_log(records, output_name);
   if (is("uses_libc_late") && calls % 50 == 49 && !use_libc(input_name)) *failure = -1;
   if (++calls == FAULT_AT_CALL) once(records, failure, message);
+  if (calls == FAULT_AT_CALL && is("leaves_errno")) errno = ERANGE;
+  if (calls == FAULT_AT_CALL && is("leaves_flags")) __asm__ volatile("std");
 }
