@@ -3,8 +3,8 @@
 // Within a controller, a library could read the keys, overwrite the replica or end the process. Its
 // own process holds none of that. That process can also be laid out and set up alike on every host,
 // and the controller stays statically linked. The price is two switches between processes for each
-// call: see journal/law-host.md. The process keeps no state between calls, so many turbines can share
-// it: see shared_library.hpp.
+// call: see journal/law-host.md. The process keeps no state between calls, so many turbines can
+// share it: see shared_library.hpp.
 //
 // A constructor takes milliseconds, so a replica runs it on another thread and then moves to the
 // result. The other methods allocate nothing.
@@ -104,7 +104,9 @@ class HostedLibrary final : public Discon {
 
   [[nodiscard]] bool has_ended() const { return process_.has_ended(); }  // any thread may ask
   [[nodiscard]] bool is_lost() const { return lost_; }
-  [[nodiscard]] bool is_crowded() const { return is_crowded_; }  // so no shared call may write a new page
+  [[nodiscard]] bool is_crowded() const {
+    return is_crowded_;
+  }  // so no shared call may write a new page
   [[nodiscard]] CallCost cost() const;
   [[nodiscard]] pid_t process() const { return process_.id; }
   [[nodiscard]] bool processor_is_hidden() const;

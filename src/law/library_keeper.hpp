@@ -74,7 +74,8 @@ class LibraryKeeper {
  public:
   // `group` must outlive it, and `owner` begins each line that it logs. Its
   // thread gets the calling thread's cores.
-  LibraryKeeper(std::filesystem::path folder, GroupLibraries& group, HostOptions options, std::string owner);
+  LibraryKeeper(std::filesystem::path folder, GroupLibraries& group, HostOptions options,
+                std::string owner);
   ~LibraryKeeper();
 
   // These three are for the cycle's thread. Call `update` between wakes. It returns whether the

@@ -43,8 +43,8 @@ inline constexpr int overdue_signal = SIGUSR1;
 enum class HostTask : std::uint32_t { call, check_state };
 enum class HostAnswer : std::uint32_t { done, crashed, overran, out_of_memory, refused, put_aside };
 
-// A shared host searches all the pages that any of its turbines has written, after every call. So it
-// lets no call write more than these. ROSCO writes 21 of the first kind.
+// A shared host searches all the pages that any of its turbines has written, after every call. So
+// it lets no call write more than these. ROSCO writes 21 of the first kind.
 inline constexpr std::size_t most_shared_pages = 128;
 inline constexpr std::size_t most_shared_stack_pages = 64;
 
@@ -59,9 +59,9 @@ struct HostMailbox {
   std::atomic<std::uint32_t> turn;
   std::atomic<std::uint32_t> overdue_request;
   std::atomic<std::uint32_t> caller_sleeps;
-  std::uint32_t pause_period_us;  // if not zero, the host pauses this often until it is woken
+  std::uint32_t pause_period_us;     // if not zero, the host pauses this often until it is woken
   std::uint32_t put_aside_after_us;  // if not zero, a call that takes longer may be broken off
-  std::uint32_t is_shared;           // once set, the host stays fit to be shared: see own_memory.hpp
+  std::uint32_t is_shared;  // once set, the host stays fit to be shared: see own_memory.hpp
   HostTask task;
   HostAnswer answer;
   std::uint32_t input_count;

@@ -57,8 +57,8 @@ bool SharedLibrary::HostSlot::put(HostPointer& host) {
 
 // A crowded host still serves the turbines that need no further pages, until there is another.
 HostedLibrary* SharedLibrary::common() {
-  if (common_ && (common_->is_lost() || (common_->is_crowded() && standbys_[0].is_full() &&
-                                         standbys_[1].is_full()))) {
+  if (common_ && (common_->is_lost() ||
+                  (common_->is_crowded() && standbys_[0].is_full() && standbys_[1].is_full()))) {
     discard(common_);
   }
   if (!common_) common_ = take_standby_of(1);

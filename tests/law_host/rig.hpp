@@ -49,7 +49,8 @@ struct InputFolder {
 };
 
 struct HostedLaw {
-  explicit HostedLaw(const LawFiles& files, const HostOptions& options = host_options) : library(files, options) {}
+  explicit HostedLaw(const LawFiles& files, const HostOptions& options = host_options)
+      : library(files, options) {}
 
   HostedLibrary library;
   LibraryLaw law{library, host_options.cycle};

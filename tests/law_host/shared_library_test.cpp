@@ -202,7 +202,8 @@ TEST_F(SharedHost, HasAlmostNoWritableMemoryOutsideTheLibrarysState) {
   for (std::string line; std::getline(maps, line);) {
     const std::uintptr_t begin = std::stoull(line, nullptr, 16);
     const std::uintptr_t end = std::stoull(line.substr(line.find('-') + 1), nullptr, 16);
-    if (line[line.find(' ') + 2] != 'w' || (begin >= arena_address && end <= arena_slot(arena_slots)))
+    if (line[line.find(' ') + 2] != 'w' ||
+        (begin >= arena_address && end <= arena_slot(arena_slots)))
       continue;
     writable.push_back(line);
     EXPECT_LE(end - begin, 256 * 1024) << line;

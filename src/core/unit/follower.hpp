@@ -73,7 +73,9 @@ class Follower {
   [[nodiscard]] bool has_state() const { return has_state_; }
   [[nodiscard]] bool is_member() const { return is_member_; }
   // Whether the law has put the next entry's step aside.
-  [[nodiscard]] bool awaits_law() const { return machine_.is_put_aside() && next_entry() != nullptr; }
+  [[nodiscard]] bool awaits_law() const {
+    return machine_.is_put_aside() && next_entry() != nullptr;
+  }
   // Whether it has stepped the entry of this cycle.
   [[nodiscard]] bool is_current(Cycle cycle) const {
     return has_state_ && state().place != Place{} && state().cycle == cycle;

@@ -67,7 +67,8 @@ constexpr unsigned default_floating_point_mode = 0x1f80;
     append_text(text, ", after printing: ");
     append_text(text, call_scratch.printed.data());
   }
-  siglongjmp(call_scratch.way_out, static_cast<int>(answer));  // NOLINT(cert-err52-cpp): from a signal
+  siglongjmp(call_scratch.way_out,
+             static_cast<int>(answer));  // NOLINT(cert-err52-cpp): from a signal
 }
 
 // CPUID faults only while the processor is hidden. It then shows the oldest x86-64 there is.
@@ -125,8 +126,8 @@ void on_tick() {
   if (is_late) call_scratch.is_wary = 1;
   const int spent_us = call_scratch.calling != 0 && !is_late ? static_cast<int>(age_us) : 0;
   const int error = errno;
-  set_alarm(margin_us + (call_scratch.is_wary != 0 ? limit_us - spent_us
-                                                   : limits_between_ticks * limit_us));
+  set_alarm(margin_us +
+            (call_scratch.is_wary != 0 ? limit_us - spent_us : limits_between_ticks * limit_us));
   errno = error;
   if (is_late) leave_call(HostAnswer::put_aside, "it was slow", {});
 }
@@ -157,7 +158,8 @@ void on_signal(int signal, siginfo_t* info, void* context) {
 void install_guard(HostMailbox& mailbox, WrittenPages& pages) {
   guard.mailbox = &mailbox;
   guard.pages = &pages;
-  const stack_t stack{.ss_sp = call_scratch.signal_stack.data(), .ss_size = call_scratch.signal_stack.size()};
+  const stack_t stack{.ss_sp = call_scratch.signal_stack.data(),
+                      .ss_size = call_scratch.signal_stack.size()};
   sigaltstack(&stack, nullptr);
   struct sigaction action {};
   action.sa_sigaction = on_signal;

@@ -6,7 +6,8 @@
 // in the order of their addresses, so it does not depend on which pages a process happens to have
 // written before. The stack is no part of the state: what a call wrote there is wiped.
 //
-// Between calls the pages are as after start-up. Each call applies a difference, and undoes the next.
+// Between calls the pages are as after start-up. Each call applies a difference, and undoes the
+// next.
 #pragma once
 
 #include <optional>
@@ -48,8 +49,8 @@ class WrittenPages {
   void undo(std::span<const std::uint64_t> difference) const;
 
   // Goes back to the state after start-up. A failed call may have written many pages, which should
-  // not slow the calls that follow, so all count as unwritten again. A shared host keeps them, since
-  // the next turbine needs most of them at once.
+  // not slow the calls that follow, so all count as unwritten again. A shared host keeps them,
+  // since the next turbine needs most of them at once.
   void forget();
 
   [[nodiscard]] std::size_t count() const { return count_; }
@@ -65,7 +66,7 @@ class WrittenPages {
   struct SavedPage {
     std::uintptr_t address;
     const std::uint64_t* copy;
-    std::uint64_t used_lines;       // a bit for each cache line of the copy that is not all zeros
+    std::uint64_t used_lines;  // a bit for each cache line of the copy that is not all zeros
   };
 
   bool add(std::uintptr_t page);

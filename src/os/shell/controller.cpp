@@ -275,7 +275,8 @@ void run_controller(const ChildContext& context) {
   limit_real_time_runs(std::max<Duration>(25 * first.node.timing().cycle, 250ms));
   installed_laws();  // fingerprints them now, under a guard of its own
   const LawGuard guard{law_budget(first.node.timing().slot)};
-  law::GroupLibraries shared{inherited::libraries, static_cast<std::size_t>(first.node.units.front().group.size)};
+  law::GroupLibraries shared{inherited::libraries,
+                             static_cast<std::size_t>(first.node.units.front().group.size)};
   Libraries libraries = libraries_for(first, shared);
   // A corrupted controller is replaced by a new incarnation, in the same process.
   while (!termination_requested()) {

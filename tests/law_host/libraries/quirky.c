@@ -164,7 +164,8 @@ static void return_a_log(float* records, char* output_name) {
 
 static void at_start_up(int* failure, char* message) {
   if (strstr(quirk, "writes_to_its_map") || is("unprotects") || is("scribbles")) {
-    its_map = mmap((void*)0x10000000, 1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    its_map =
+        mmap((void*)0x10000000, 1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   }
   if (is("reads")) {
     FILE* file = fopen(path, "r");
