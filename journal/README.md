@@ -160,6 +160,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [operator-slips](operator-slips.md): double taps, and other slips in the console
 - [law-host](law-host.md): running a DISCON library in a confined process
 - [libraries-in-service](libraries-in-service.md): installing a library, starting it beside the cycle, and what it costs
+- [one-host-for-a-group](one-host-for-a-group.md): a group's turbines in one process of a library, and how each still fails alone
 - [libraries-in-the-lab](libraries-in-the-lab.md): simulating and replaying a library, how well ROSCO controls, and two holes in the limiter
 - [reckoned-speed](reckoned-speed.md): a second opinion on the rotor's speed
 - [imperfect-devices](imperfect-devices.md): a pitch with another zero, and a slow speed

@@ -263,8 +263,9 @@ bool HostedLibrary::exchange(HostTask task, Bytes state, HostUse use) {
   wake_other_side(*mailbox_);
   if (mailbox_->turn == turn_ + 1) return true;
   if (core_) process_.raise_to(os::late_law_priority);
-  const bool is_replaceable = core_ && use != HostUse::alone;
-  lost_ = !await_answer(options_.call_budget, is_replaceable ? shared_patience : options_.patience);
+  // A shared host's group is waiting, and a call that fails there is made again alone.
+  lost_ = core_ && use != HostUse::alone ? !await_answer(options_.call_budget / 4, shared_patience)
+                                         : !await_answer(options_.call_budget, options_.patience);
   if (core_ && !lost_) process_.raise_to(priority_);
   return !lost_;
 }

@@ -5,7 +5,7 @@
 // made again in a later wake:
 //
 //   briefly   in the common host, which breaks it off soon after its head start
-//   at length there again, with its whole budget, if it was only slow
+//   at length there again, with a quarter of its budget, if it was only slow
 //   alone     in a process that has run no other turbine. Only this one can find a fault
 //
 // A turbine whose call works only alone keeps that process. All three give the same bits, so

@@ -1,0 +1,67 @@
+# One host for a group's library
+
+**Problem.** Each replica had [a process of its own](law-host.md) for its library. A call of ROSCO cost 70 µs, of which ROSCO and its libc took 7. By a profile at 2826b930, the rest was
+switches and system calls (24, most of it the timer), two scans of cold pages (21), other work of the host (8), and a colder replica (14). So 1,000 turbines took 21 cores, and 68% of their cycles went unserved.
+A trivial library cost 47 to 51 µs, so the process was the cost, and not the library.
+
+## Options
+
+A probe ran 100 turbines on one core, with real confinement. These are µs for a call, in three runs.
+
+| | | |
+|---|---|---|
+| A process for each turbine | 70.9; 73.1; 74.7 | |
+| That without a timer | 52.5; 49.3; 53.1 | A hang then holds the core: [LIBRARY-5](bugs/library-5.md) |
+| A copy of the library for each turbine, in one process | 22.8; 22.7; 21.8 | Unconfined and unscanned, and each copy takes 1.8 MB and 45 ms to start |
+| One host that swaps states, 25 calls in a request | 13.9; 15.6; 14.4 | Every step would have to be split around its call |
+| **One host, one call in a request, one timer for many** (chosen) | 19.1; 19.2; host lost | |
+
+## The host keeps no state
+
+The controller sends a turbine's state with each call. The host writes those words over the pages as they were after start-up, calls, finds the new difference, and undoes exactly that.
+A lone host works the same way, so there is one path. A shared host can therefore be killed at any time, on all three machines, and nothing is lost.
+
+Before, a host scanned its pages again before each call, to find [a flipped bit](bugs/listed-3.md). Now the controller keeps a sum of each state, and the host checks that its pages are clean.
+A shared host does that only after a pause of 100 µs, or 64 calls, since a page is otherwise idle for no longer than a call takes.
+
+## A wild write
+
+In the probe, a write into the host's copies of clean pages changed other turbines' results, the same way on every host, so no vote would have caught it. Protecting those copies cured that one case.
+But the host's tables, its libc, the dynamic linker and any memory that the library mapped for itself are no different. So the rule is turned around: **a shared host makes all of its writable mappings read-only,** but for four.
+
+| Still writable | Why that is harmless |
+|---|---|
+| The mailbox, one scratch area, and the lower part of the host's stack | Each request writes what it reads there. What is left decides only when a timer ticks |
+| The pages of the thread's variables | They are put back after each call |
+
+A call that writes anywhere else is abandoned, and made again in a process that is not frozen. So a library that does so for good reasons, such as to throw a C++ exception, still works, at the old price.
+Memory protection keys would be simpler, but this machine has none, and two `mprotect` calls for each call would cost more than ROSCO.
+
+An independent test with 26 kinds of misbehaviour found two more leaks, in the simulator's shared process: `errno`, and a direction flag that was left set. Both are now cleared at each call, in every host.
+A started library may no longer call `mprotect`, since a page that it unprotected would escape the scan.
+
+Every call scans all the pages that any turbine has written, so one that leaks would slow the other 49. A shared host therefore saves at most 128 pages. A call that needs another runs alone, and the host is replaced.
+
+## Putting a call aside
+
+A call that hangs has a budget of 2 ms, so twenty in one cycle would hold a group for 40 ms, on all three hosts. A verdict also needs a fresh process, which takes a fork.
+Neither can wait in the middle of a pass over the group. So a step can now be *put aside*: the state machine goes back to a copy, and the replica's service stops there.
+The controller takes it up in a wake that has no other votes to send.
+
+| Option | |
+|---|---|
+| Treat the replica as lost, and let it rejoin | All three would be lost together, and with them the state. Sound calls are put aside too, when a core stalls |
+| An idle process for each turbine, ready for its verdict | 2,000 forks when a host returns |
+| Make the suspect call on another thread | That thread is not real-time, and a library that is only slow would miss its cycle |
+| **Roll the step back, and go last** (chosen) | It costs a copy of the state machine in each step under a library |
+
+A call that was only slow is made again in the shared host with a quarter of its budget, since a result is no verdict. So a stall of the machine uses up no standby.
+
+**Why the probe lost its host.** This is from reading it, and was not reproduced. Its tick could end a call while the handler of a page fault was saving a page. The page was then listed but still read-only.
+Putting it back faulted outside any call, which ends the process. The tick is now blocked in that handler. A lost host is also harmless now: a standby takes over, and the call that was running is made again alone.
+
+## Tests that changed
+
+| Was | Is |
+|---|---|
+| The trial refused a library that counts in `errno` | That library is now deterministic. The trial refuses one that counts in `h_errno`, which is thread-local too |
