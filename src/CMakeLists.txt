@@ -60,7 +60,7 @@ add_subdirectory(gateway/server)
 # ---- What earlier releases stored ----
 
 tidal_library(migration migration tidal_record)
-tidal_library(migration_folders migration/folders tidal_migration tidal_gateway_locks)
+tidal_library(migration_folders migration/folders tidal_migration tidal_gateway_locks tidal_supervisor)
 
 # ---- The gateway's client ----
 

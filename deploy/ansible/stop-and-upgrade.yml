@@ -30,7 +30,7 @@
       ansible.builtin.import_tasks: tasks/units.yml
       vars:
         units_state: stopped
-        units_of_parts: "{{ tidal_parts | selectattr('kind', 'eq', 'plant') }}"
+        units_of_parts: "{{ tidal_parts | selectattr('kind', 'in', ['plant', 'turbine']) }}"
 
     - name: Stop the rest of the site
       ansible.builtin.import_tasks: tasks/units.yml

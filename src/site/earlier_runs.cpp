@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <algorithm>
+
 #include "core/base/errors.hpp"
 #include "os/system.hpp"
 #include "record/file_format.hpp"
@@ -11,9 +13,22 @@ namespace tidal {
 
 namespace fs = std::filesystem;
 
+namespace {
+
+// A stage only adds groups. A site that was regrouped has given its replicas other seats.
+bool has_other_groups(const RunInfo& last, const RunInfo& next) {
+  std::vector<TurbineId> sizes = last.group_sizes;
+  sizes.resize(last.groups(), 1);
+  const auto [old, now] = std::ranges::mismatch(sizes, next.group_sizes);
+  return old != sizes.end() && now != next.group_sizes.end();
+}
+
+}  // namespace
+
 bool is_other_run(const fs::path& run, const RunInfo& next) try {
   const RunInfo last = read_run_info(run);
-  return last.ratings != next.ratings || last.timing != next.timing || last.signals != next.signals;
+  return last.ratings != next.ratings || last.timing != next.timing ||
+         last.signals != next.signals || has_other_groups(last, next);
 } catch (const InputError&) {
   return false;  // there is none, or it cannot say what its records were made under
 }

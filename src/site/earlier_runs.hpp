@@ -9,7 +9,8 @@
 
 namespace tidal {
 
-// Whether the records in `run` were made under other timing, ratings or signals than `next` has.
+// Whether the records in `run` were made under other timing, ratings, signals or groups than `next`
+// has.
 bool is_other_run(const std::filesystem::path& run, const RunInfo& next);
 
 // Call before anything is recorded for `next`. If the records in `run` do not fit it, this moves

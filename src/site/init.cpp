@@ -12,6 +12,7 @@
 #include "config/toml_table.hpp"
 #include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
+#include "core/schedule/regrouping.hpp"
 #include "core/schedule/stage.hpp"
 #include "os/store.hpp"
 #include "site/keys.hpp"
@@ -201,6 +202,20 @@ void require_same_numbers(std::string_view kind, const std::vector<Machine>& dep
   }
 }
 
+void require_same_disks(const fs::path& site, const ArrayConfig& deployed,
+                        const ArrayConfig& config, bool regroups) {
+  if (regroups && deployed.turbines_per_controller != config.turbines_per_controller) {
+    return require_regrouping(deployed, config);
+  }
+  require_same_groups(deployed, config);
+  if (keeps_placement(deployed, config)) return;
+  throw InputError(fmt::format(
+      "{} has other turbines, hosts, zones, plants or stages than its machines were given, so "
+      "units would lose their saved setpoints and stops; undo that and use `tidal grow` or "
+      "`tidal retire`, or, if the site has never run, remove {}",
+      (site / site_config_name).string(), (machine_folder(site, "*") / site_config_name).string()));
+}
+
 // Once a stage is finished, machines run each replica only where that stage has put it.
 void require_moved_replicas(const fs::path& site, const ArrayConfig& deployed,
                             const ArrayConfig& config) {
@@ -329,7 +344,7 @@ void require_same_links_in_copies(const fs::path& site, const ArrayConfig& confi
   }
 }
 
-WrittenSite init_site(const fs::path& site, const std::optional<NewSite>& new_site) {
+WrittenSite init_site(const fs::path& site, const std::optional<NewSite>& new_site, bool regroups) {
   const fs::path file = site / site_config_name;
   if (std::error_code absent; fs::exists(file, absent) == new_site.has_value()) {
     const std::string trouble =
@@ -349,15 +364,8 @@ WrittenSite init_site(const fs::path& site, const std::optional<NewSite>& new_si
   }
   WrittenSite written{machine_addresses(schedule.config)};
   const std::optional<ArrayConfig> deployed = deployed_config(site, written.machines);
-  if (deployed) require_same_groups(*deployed, schedule.config);
-  if (deployed && !keeps_placement(*deployed, schedule.config)) {
-    throw InputError(fmt::format(
-        "{} has other turbines, hosts, zones, plants or stages than its machines were given, so "
-        "units would lose their saved setpoints and stops; undo that and use `tidal grow` or "
-        "`tidal retire`, or, if the site has never run, remove {}",
-        file.string(), (machine_folder(site, "*") / site_config_name).string()));
-  }
   if (deployed) {
+    require_same_disks(site, *deployed, schedule.config, regroups);
     require_moved_replicas(site, *deployed, schedule.config);
     require_operators_on_added_network(site, *deployed, schedule.config);
     require_same_numbers("host", deployed->hosts, schedule.config.hosts);

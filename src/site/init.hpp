@@ -50,8 +50,10 @@ struct WrittenSite {
 };
 
 // With `new_site`, creates a site. Without, updates an existing site's folders from its config. No
-// secret is ever replaced. Throws InputError.
-WrittenSite init_site(const std::filesystem::path& site, const std::optional<NewSite>& new_site);
+// secret is ever replaced. `regroups` allows a change from groups of one, or back to them, which
+// only machines that still have an earlier release's stores will take. Throws InputError.
+WrittenSite init_site(const std::filesystem::path& site, const std::optional<NewSite>& new_site,
+                      bool regroups = false);
 
 // A keyring is handed out with the config that lies beside it, and a machine cannot start unless
 // the two fit. Throws InputError if one that is made for `config` might not.

@@ -6,6 +6,9 @@
 The archive has a folder of `tidal up` (up/), a site with a folder for each machine (site/), a
 backup of each, and a simulated run (sim/). From format 12 on, it also has a site that runs a
 library, and was stopped during a hold (held/). facts.json in each is what that release said of it.
+With --three-hosts it makes format-N-three-hosts.tar.xz instead, whose two sites can be regrouped.
+Both were stopped during a hold, one with a drained host's replicas on a spare (away/), and one
+after they had come back (home/).
 All keys, tokens and passwords are made for the fixture, and open nothing else.
 """
 
@@ -17,6 +20,7 @@ import tarfile
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
 import facts
 from facts import LATCHED, LOCKED, OTHER_LAW, RESTARTED, STOPPED
@@ -190,6 +194,45 @@ def make_held(tidal, _release, folder):
     return said
 
 
+def make_three_hosts(tidal: Path, release: int, folder: Path, comes_back: bool) -> dict[str, Any]:
+    site = Site(tidal, folder, facts.TURBINES, hosts=3, spares=1)
+    client = Client(site, seed=0)
+
+    def on_spare() -> int:
+        return site.ask("hosts")[1]["hosts"][3]["whole"]
+
+    try:
+        site.start()
+        client.wait_for_service()
+        give_orders(site, client, release, erin=next(iter(make_people(client))))
+        assert site.exit_status_of("drain", 1) == 0 and on_spare() == facts.TURBINES
+        post(client, "/setpoints", {"turbines": [RESTARTED], "power_limit_w": 234_000})
+        if comes_back:
+            assert site.exit_status_of("undrain", 1) == 0
+            eventually(lambda: on_spare() == 0, "the replicas to come back")
+            eventually(lambda: list(folder.rglob("released/*")), "the spare to give them up")
+            time.sleep(3)  # for all of them
+        site.stop()
+        for machine in site.addresses.keys() - {GATEWAYS[1]}:
+            site.launch(machine)
+        eventually(lambda: facts.held_turbines(client) == facts.TURBINES, "the hold")
+        said = {"turbines": facts.turbine_facts(client), "latched": facts.latched_stops(client)}
+        assert [stop["turbine"] for stop in said["latched"]] == [LATCHED], said["latched"]
+    finally:
+        site.stop()
+    for records in list(folder.rglob("records")):
+        shutil.rmtree(records)
+    return said
+
+
+def make_home(tidal: Path, release: int, folder: Path) -> dict[str, Any]:
+    return make_three_hosts(tidal, release, folder, comes_back=True)
+
+
+def make_away(tidal: Path, release: int, folder: Path) -> dict[str, Any]:
+    return make_three_hosts(tidal, release, folder, comes_back=False)
+
+
 def make_sim(tidal, _release, folder):
     (folder / "scenario.toml").write_text(SCENARIO)
     subprocess.run([tidal, "sim", folder / "scenario.toml", "--out", folder / "run"], check=True)
@@ -210,15 +253,20 @@ def main():
     parser.add_argument("format", type=int)
     parser.add_argument("tidal", type=Path)
     parser.add_argument("clock", type=Path, help="build/tests/libshifted_wall_clock.so")
+    parser.add_argument("--three-hosts", action="store_true")
     options = parser.parse_args()
+    name = f"format-{options.format}"
+    makers = [make_sim, make_up, make_site] + [make_held] * (options.format >= 12)
+    if options.three_hosts:
+        name, makers = f"{name}-three-hosts", [make_home, make_away]
     with tempfile.TemporaryDirectory() as scratch:
-        for make in [make_sim, make_up, make_site] + [make_held] * (options.format >= 12):
+        for make in makers:
             facts.set_wall_clock(facts.MADE_AT, options.clock.resolve())
             folder = Path(scratch, make.__name__.removeprefix("make_"))
             folder.mkdir()
             said = make(options.tidal, options.format, folder)
             (folder / "facts.json").write_text(json.dumps(said, indent=1))
-        with tarfile.open(facts.FIXTURES / f"format-{options.format}.tar.xz", "w:xz") as archive:
+        with tarfile.open(facts.FIXTURES / f"{name}.tar.xz", "w:xz") as archive:
             for folder in sorted(Path(scratch).iterdir()):
                 archive.add(folder, folder.name, filter=without_litter)
 

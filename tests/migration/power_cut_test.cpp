@@ -12,6 +12,7 @@
 #include "gateway/store/database.hpp"
 #include "migration/folders/migrate.hpp"
 #include "migration/old_data.hpp"
+#include "migration/three_hosts.hpp"
 #include "os/pack.hpp"
 
 namespace tidal::migration {
@@ -78,7 +79,48 @@ class WatchedDisk {
   std::set<Files> outcomes_;
 };
 
+// The same for a whole data folder. A file that was never synced may be empty after the cut.
+class WatchedTree {
+ public:
+  explicit WatchedTree(fs::path root) : root_(std::move(root)) {
+    for (const auto& [name, bytes] : files_in(root_)) synced_.insert(inode_of(root_ / name));
+    watching = this;
+  }
+  WatchedTree(const WatchedTree&) = delete;
+  WatchedTree& operator=(const WatchedTree&) = delete;
+  ~WatchedTree() { watching = nullptr; }
+
+  void cut() {
+    Files files = files_in(root_);
+    outcomes_.insert(files);
+    for (auto& [name, bytes] : files) {
+      if (!synced_.contains(inode_of(root_ / name))) bytes.clear();
+    }
+    outcomes_.insert(files);
+  }
+
+  void sync(int descriptor) {
+    synced_.insert(inode_of(fmt::format("/proc/self/fd/{}", descriptor)));
+  }
+
+  [[nodiscard]] const std::set<Files>& outcomes() const { return outcomes_; }
+
+  static inline WatchedTree* watching = nullptr;  // NOLINT(*-avoid-non-const-global-variables)
+
+ private:
+  static ino_t inode_of(const fs::path& path) {
+    struct stat file {};
+    ::stat(path.c_str(), &file);
+    return file.st_ino;
+  }
+
+  fs::path root_;
+  std::set<ino_t> synced_;
+  std::set<Files> outcomes_;
+};
+
 void cut_here() {
+  if (WatchedTree::watching != nullptr) WatchedTree::watching->cut();
   if (WatchedDisk::watching != nullptr) WatchedDisk::watching->cut();
 }
 
@@ -86,6 +128,7 @@ void cut_here() {
 int note_sync(int descriptor) {
   cut_here();
   if (WatchedDisk::watching != nullptr) WatchedDisk::watching->sync(descriptor);
+  if (WatchedTree::watching != nullptr) WatchedTree::watching->sync(descriptor);
   return 0;
 }
 
@@ -152,6 +195,35 @@ INSTANTIATE_TEST_SUITE_P(Formats, APowerCut,
                            return fmt::format("{}_{}", std::get<0>(each.param),
                                               name.substr(0, name.find('-')));
                          });
+
+void expect_one_result_after_any_cut(const char* site, HostId host) {
+  const OldMachine machine{site, host};
+  std::optional<WatchedTree> tree{machine.path()};
+  regroup_machine(machine.launch);
+  tree->cut();
+  const std::set<Files> outcomes = tree->outcomes();
+  tree.reset();
+  EXPECT_GE(outcomes.size(), host == OldMachine::plant ? 4 : 12);  // six renames and six writes
+  for (const Files& found : outcomes) {
+    const ScratchFolder data;
+    for (const auto& [file, bytes] : found) {
+      create_directories((data.path() / file).parent_path());
+      std::ofstream{data.path() / file} << bytes;
+    }
+    LaunchPlan launch = machine.launch;
+    launch.data = data.path();
+    regroup_machine(launch);
+    ASSERT_TRUE(files_in(data.path()) == files_in(machine.path())) << site << host;
+  }
+}
+
+TEST(ARegroupingThatIsCutOff, AtAnyStepLeadsToTheSameResultAsNone) {
+  for (const char* site : {"home", "away"}) {
+    for (HostId host = 0; host <= OldMachine::plant; ++host) {
+      expect_one_result_after_any_cut(site, host);
+    }
+  }
+}
 
 }  // namespace
 }  // namespace tidal::migration

@@ -12,11 +12,21 @@ import tempfile
 import tomllib
 from pathlib import Path
 from subprocess import PIPE
+from typing import Any
 
 import facts
 from facts import HOSTS, LATCHED, LOCKED, OTHER_LAW, STOPPED, TURBINES
 from harness.client import Client, results_of
-from harness.launcher import GATEWAYS, PLANT, ROOT, LocalArray, Site, eventually, send_signal
+from harness.launcher import (
+    GATEWAYS,
+    PLANT,
+    ROOT,
+    START_LIMIT_S,
+    LocalArray,
+    Site,
+    eventually,
+    send_signal,
+)
 
 MOST_ATTEMPTS = 3
 
@@ -24,8 +34,8 @@ MOST_ATTEMPTS = 3
 class StoredSite(Site):
     """The site in a fixture, with its own addresses, configs and keys."""
 
-    def __init__(self, tidal, stored):
-        super().__init__(tidal, stored.with_name("running"), TURBINES, HOSTS)
+    def __init__(self, tidal, stored, hosts=HOSTS, spares=0):
+        super().__init__(tidal, stored.with_name("running"), TURBINES, hosts, spares)
         shutil.rmtree(self.folder)
         shutil.copytree(stored, self.folder)
         config = tomllib.loads((self.site / "array.toml").read_text())
@@ -179,14 +189,7 @@ def test_held(tidal, scratch, _release):
     try:
         for machine in site.addresses:
             site.deploy(machine)
-        for machine in site.addresses.keys() - {GATEWAYS[1]}:
-            site.boot(machine)
-        eventually(lambda: facts.held_turbines(client) == TURBINES, "the hold to go on")
-        site.boot(GATEWAYS[1])
-        client.wait_for_service()
-        eventually(lambda: facts.held_turbines(client) == 0, "the hold to end")
-        for gateway in 0, 1:
-            require(said["turbines"], lambda: facts.turbine_facts(client, gateway), "the turbines")
+        start_held_site(site, client, said)
         eventually(is_run_by_its_library, "the library")
         assert facts.latched_stops(client) == []
     finally:
@@ -262,6 +265,133 @@ def test_backup(tidal, scratch, _release):
         array.stop()
 
 
+def regrouped_site(tidal: Path, stored: Path) -> StoredSite:
+    """Gives the machines a config with groups of five and one, as the manual says."""
+    site = StoredSite(tidal, stored, hosts=3, spares=1)
+    config = site.site / "array.toml"
+    sizes = "turbines_per_controller = 5\nturbines_per_station = 5"
+    config.write_text(config.read_text().replace("turbines_per_station = 1", sizes))
+    refusal = subprocess.run([tidal, "init", site.site], stderr=PIPE)
+    assert refusal.returncode == 2 and b"--regroup" in refusal.stderr, refusal
+    subprocess.run([tidal, "init", site.site, "--regroup"], check=True)
+    for machine in site.addresses:
+        site.deploy(machine)
+    return site
+
+
+def machines_not_ready(site: Site) -> int:
+    def is_ready(config: Path) -> bool:
+        command = [site.tidal, "upgrade", "--config", config, "--check-stop"]
+        return subprocess.run(command).returncode == 0
+
+    return sum(not is_ready(site.home(machine) / "array.toml") for machine in site.addresses)
+
+
+def start_held_site(site: Site, client: Client, said: dict[str, Any]) -> None:
+    """The hold must go on until the second gateway is back, and then end by itself."""
+    for machine in site.addresses.keys() - {GATEWAYS[1]}:
+        site.boot(machine)
+    eventually(lambda: facts.held_turbines(client) == TURBINES, "the hold to go on")
+    site.boot(GATEWAYS[1])
+    client.wait_for_service()
+    eventually(lambda: facts.held_turbines(client) == 0, "the hold to end")
+    for gateway in 0, 1:
+        require(said["turbines"], lambda: facts.turbine_facts(client, gateway), "the turbines")
+
+
+def start_regrouped_site(site: Site, stored: Path) -> Client:
+    said = json.loads((stored / "facts.json").read_text())
+    client = Client(site, seed=0)
+    start_held_site(site, client, said)
+    require(said["latched"], lambda: facts.latched_stops(client), "the latched stops")
+    assert len(facts.latched_stops(client)) == 1, facts.latched_stops(client)
+    assert order(client, "/setpoints", {"turbines": [LOCKED], "run": True}) == (409, "locked")
+    assert len(list(site.home(site.hosts[0]).glob("data/turbine-*"))) == 2
+    assert (site.home(PLANT) / "data/earlier-runs/1/run.json").exists()  # whose seats were others
+    return client
+
+
+def require_no_early_start(site: Site, stored: Path) -> None:
+    """One machine still runs with the config from before, so no host may be regrouped."""
+    gateway, host = GATEWAYS[1], site.hosts[0]
+    for name in "array.toml", "keyring":
+        shutil.copy(stored / "machines" / site.addresses[gateway] / name, site.home(gateway))
+    site.boot(gateway)
+    eventually(lambda: "Running" in site.log(gateway), "a start")
+    site.boot(host)
+    assert site.services.pop(host).wait(START_LIMIT_S) == 1
+    assert "before any machine is regrouped" in site.log(host), site.log(host)
+    assert len(list(site.home(host).glob("data/turbine-*"))) == TURBINES
+    site.terminate(gateway)
+    site.deploy(gateway)
+
+
+def test_regroup(tidal: Path, scratch: Path, _release: int) -> None:
+    site = regrouped_site(tidal, scratch / "home")
+    assert machines_not_ready(site) == 0
+    try:
+        require_no_early_start(site, scratch / "home")
+        client = start_regrouped_site(site, scratch / "home")
+        assert machines_not_ready(site) == 0
+        before = facts.turbine_facts(client)
+        assert site.exit_status_of("backup", scratch / "grouped.backup") == 0
+        with open(scratch / "grouped.backup") as backup:
+            assert json.loads(backup.readline())["latched"] == [LATCHED]
+        assert order(client, "/setpoints", {"turbines": [0], "power_limit_w": 9_000})[0] == 200
+        assert site.exit_status_of("restore", scratch / "grouped.backup", "--setpoints") == 0
+        require(before, lambda: facts.turbine_facts(client), "the turbines")
+    finally:
+        site.stop()
+    config = site.site / "array.toml"
+    config.write_text(config.read_text().replace("controller = 5", "controller = 1"))
+    subprocess.run([tidal, "init", site.site, "--regroup"], check=True)
+    site.deploy(site.hosts[0])
+    assert machines_not_ready(site) == 1
+    site.boot(site.hosts[0])
+    assert site.services.pop(site.hosts[0]).wait(START_LIMIT_S) == 2
+    assert "saved by a group of 5" in site.log(site.hosts[0]), site.log(site.hosts[0])
+
+
+def test_regroup_away(tidal: Path, scratch: Path, _release: int) -> None:
+    """The check objects, but a spare may also take over between the check and the stop."""
+    site = regrouped_site(tidal, scratch / "away")
+    assert machines_not_ready(site) >= 2
+
+    def replicas_on(host: int) -> int:
+        return site.ask("hosts")[1]["hosts"][host]["whole"]
+
+    try:
+        start_regrouped_site(site, scratch / "away")
+        eventually(lambda: replicas_on(3) == TURBINES, "the spare to have the replicas")
+        assert site.exit_status_of("hand-back", "--host", 1) == 0
+        eventually(lambda: replicas_on(1) == TURBINES, "the replicas to come back")
+    finally:
+        site.stop()
+
+
+def test_other_site(tidal: Path, scratch: Path, _release: int) -> None:
+    """The new site has no latched stop, so only its order to run could start that turbine."""
+    said = json.loads((scratch / "site/facts.json").read_text())["turbines"]
+    for row in said["setpoints"]:
+        del row["restarts"]  # which no backup has
+    assert said["setpoints"][LATCHED]["run"]
+    said["setpoints"][LATCHED]["run"] = False
+    sizes = {"turbines_per_station": 3, "turbines_per_controller": 3}
+    site = Site(tidal, scratch / "new", TURBINES, HOSTS, **sizes)
+    client = Client(site, seed=0)
+
+    try:
+        site.start()
+        client.wait_for_service()
+        parts = "--setpoints", "--ledgers", "--other-site"
+        command = site.command("restore", scratch / "site/tidal.backup", *parts)
+        words = subprocess.run(command, stderr=PIPE, text=True).stderr
+        assert f"latched stop, and are switched off: {LATCHED}." in words, words
+        require(said, lambda: facts.turbine_facts(client), "the turbines")
+    finally:
+        site.stop()
+
+
 def test_records(tidal, scratch, release):
     for kind in "up", "sim":
         said = json.loads((scratch / kind / "facts.json").read_text())["records"]
@@ -285,10 +415,11 @@ def test_records(tidal, scratch, release):
 
 def main():
     every = test_up, test_site, test_held, test_check, test_backup, test_records
+    every += test_regroup, test_regroup_away, test_other_site
     tests = {test.__name__[5:]: test for test in every}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("test", choices=tests)
-    parser.add_argument("format", type=int)
+    parser.add_argument("format", help="of the fixture, such as 13 or 13-three-hosts")
     options = parser.parse_args()
     build = Path(os.environ["TIDAL_BINARY_DIR"])
     with tempfile.TemporaryDirectory() as scratch:
@@ -296,7 +427,7 @@ def main():
             archive.extractall(scratch)
         facts.set_wall_clock(facts.OPENED_AT, build / "tests/libshifted_wall_clock.so")
         try:
-            tests[options.test](build / "tidal", Path(scratch), options.format)
+            tests[options.test](build / "tidal", Path(scratch), int(options.format.split("-")[0]))
         except BaseException:
             for log in Path(scratch).rglob("*log"):
                 print(f"---- {log}\n{log.read_text()[-2000:]}")

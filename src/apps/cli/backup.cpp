@@ -15,6 +15,7 @@
 #include <set>
 #include <thread>
 
+#include "apps/cli/backed_up_stops.hpp"
 #include "apps/cli/commands.hpp"
 #include "apps/cli/energy_copy.hpp"
 #include "apps/cli/gateway_flags.hpp"
@@ -173,7 +174,7 @@ struct BackupFlags {
   bool ledgers = false;
   // Gain: a site whose folder was made anew takes its old backups; there is nothing to measure.
   // Off, because another site's would replace its accounts and start its turbines. Use it only in
-  // that first case. See journal/bugs/new-123.md.
+  // that first case, which is also how a site gets larger groups. See journal/bugs/new-123.md.
   bool is_of_other_site = false;
 };
 
@@ -239,6 +240,7 @@ bool back_up(const BackupFlags& flags) {
          {"laws", laws},
          {"libraries", libraries},
          {"locks", locks},
+         {"latched", latched_turbines(client)},
          {"utc_ms", milliseconds_of(wall_clock())},
          {"site_id", site_id_of(flags.gateway)}});
     for (const char* ledger : backed_up_ledgers) {
@@ -425,18 +427,23 @@ class LedgerRestore {
 bool restore(const BackupFlags& flags) {
   gateway::Client client = flags.gateway.connect();
   BackupCounts counts;
-  CheckedRestore restore_values;
+  Json values;
+  BackedUpStops stops;
   LedgerRestore ledgers{client, flags.gateway.access(), counts};
   RereadableFile file{flags.file};
   const bool is_old = read_backup(file, "checking", [&](const Json& line) {
     require_own_backup(flags, line);
-    if (flags.setpoints && line.contains("turbines")) {
-      restore_values = check_values(client, line, counts);
-    }
+    if (flags.setpoints && line.contains("turbines")) values = line;
+    if (flags.setpoints && flags.is_of_other_site) stops.add(line);
     if (flags.ledgers && !ledgers.check(line)) {
       throw InputError(flags.file + " has entries that no gateway takes; nothing was restored");
     }
   });
+  CheckedRestore restore_values;
+  if (!values.is_null()) {
+    if (flags.is_of_other_site) stops.switch_off_in(values);
+    restore_values = check_values(client, values, counts);
+  }
   ledgers.end_checking(is_old);
   check_rights(client, flags);
   try {
@@ -485,7 +492,9 @@ void add_restore_command(CLI::App& app) {
                   "this may start or stop turbines, but lifts no lock");
   parts->add_flag("--ledgers", flags->ledgers,
                   "Add the accounts, tokens, audit entries and energy that the gateways lack");
-  command->add_flag("--other-site", flags->is_of_other_site, "Take a backup with another site_id");
+  command->add_flag(
+      "--other-site", flags->is_of_other_site,
+      "Take a backup with another site_id, and switch off the turbines that were latched");
   flags->gateway.add_to(*command);
   command->footer(
       "Example: tidal restore tidal.backup --setpoints\n\n"

@@ -12,6 +12,7 @@
 #include "config/toml_table.hpp"
 #include "core/schedule/stage.hpp"
 #include "law/installed_libraries.hpp"
+#include "migration/folders/regroup.hpp"
 #include "os/clocks.hpp"
 #include "os/sockets.hpp"
 #include "os/store.hpp"
@@ -47,10 +48,16 @@ bool shares_one_clock(const Schedule& schedule) {
 }
 
 // Once this machine's data is converted, it cannot go back to the release that its peers run.
+// Groups have other keys, so to a machine that is to be regrouped such a peer is just one that
+// differs.
 void refuse_earlier_peers(const LaunchPlan& launch) {
   const auto results = probe_peers(launch.schedule, launch.share, launch.keyring, probe_span);
-  if (peers_with(PeerStatus::earlier_release, results).empty()) return;
-  throw std::runtime_error(describe_mismatch(results) + "; this machine's data is unchanged");
+  std::string mismatch = describe_mismatch(results);
+  if (peers_with(PeerStatus::earlier_release, results).empty()) {
+    if (mismatch.empty() || !migration::awaits_regrouping(launch)) return;
+    mismatch += ", and stop the whole site before any machine is regrouped";
+  }
+  throw std::runtime_error(mismatch + "; this machine's data is unchanged");
 }
 
 // A config that was copied here by mistake must not move the records.
@@ -90,6 +97,10 @@ std::string init_disk_command(const ShareOptions& options) {
   return text;
 }
 
+bool lacks_its_disk(const LaunchPlan& launch) {
+  return awaits_its_disk(launch) && !migration::has_own_stores_to_regroup(launch);
+}
+
 // Returns false after SIGINT or SIGTERM. It does not exit meanwhile, because systemd would not
 // start it again after a status of 2, and would fill the log after any other.
 bool await_disk(const ShareOptions& options, const LaunchPlan& launch) {
@@ -100,7 +111,7 @@ bool await_disk(const ShareOptions& options, const LaunchPlan& launch) {
       launch.data.string(), init_disk_command(options));
   log_line(why);
   os::notify_service_manager("STATUS=" + why);
-  while (awaits_its_disk(launch)) {
+  while (lacks_its_disk(launch)) {
     if (os::termination_requested()) return false;
     os::sleep_until(os::true_now() + service_poll_period);
   }
@@ -111,12 +122,14 @@ bool await_disk(const ShareOptions& options, const LaunchPlan& launch) {
 // Brings what an earlier release or config has left in the data folder up to date.
 void take_over_disk(const LaunchPlan& launch) {
   if (migration::has_old_stores(launch.data)) refuse_earlier_peers(launch);
+  if (migration::has_own_stores_to_regroup(launch)) initialize_data_folder(launch);
   mark_own_disk(launch);
+  migration::regroup_machine(launch);
   migration::migrate_machine(launch.data);
   const RunInfo next_run = describe_run("tidal host", RunKind::site, launch.schedule);
   if (is_other_run(launch.run, next_run)) refuse_peers_of_another_config(launch);
   if (const auto earlier = set_other_run_aside(launch.run, next_run)) {
-    log_line(fmt::format("Records of other timing, ratings or signals are now in {}.",
+    log_line(fmt::format("Records of other timing, ratings, signals or groups are now in {}.",
                          earlier->string()));
   }
 }
@@ -320,7 +333,7 @@ class RunningShare {
 // again.
 bool run_share(const ShareOptions& options) try {
   StartingShare start{options};
-  while (awaits_its_disk(start.launch)) {
+  while (lacks_its_disk(start.launch)) {
     if (!await_disk(options, start.launch)) return true;
     start = StartingShare{options};
   }

@@ -8,6 +8,7 @@
 #include "gateway/orders/setpoints.hpp"
 #include "law/installed_libraries.hpp"
 #include "migration/folders/migrate.hpp"
+#include "migration/folders/regroup.hpp"
 #include "migration/to_live.hpp"
 #include "os/system.hpp"
 #include "turbine/setup/pinned_maps.hpp"
@@ -29,6 +30,10 @@ class PlannedStopCheck {
     }
     check_libraries();
     attempt([&] { check_data(); });
+    attempt([&] {
+      migration::require_ready_for_groups(
+          {.schedule = build_.schedule, .data = site_.files.data, .site_id = site_.files.site_id});
+    });
     for (const std::string& law : fleet.value_or(gateway::Fleet{}).laws) {
       check_law(migration::successor_of_law(std::stoull(law, nullptr, 16)), "the array");
     }

@@ -43,7 +43,8 @@ inline LaunchPlan service_launch(const SiteConfig& site, Share share) {
       .site_id = site.files.site_id,
       .records_cap_bytes = static_cast<std::uint64_t>(site.files.records_cap_mib * bytes_per_mib),
       .restart_dead = true,
-      .migrate = migration::migrate_folder};
+      .migrate = site.array.turbines_per_controller == 1 ? migration::migrate_folder
+                                                         : migration::migrate_if_gateway};
 }
 
 // A random offset and drift for each node on one machine, which would otherwise share one clock.

@@ -79,6 +79,7 @@ void add_plan_command(CLI::App& app) {
 struct InitFlags {
   std::string site;
   NewSite new_site;
+  bool regroups = false;
   bool json = false;
 };
 
@@ -118,7 +119,9 @@ void print_site(const WrittenSite& written, const InitFlags& flags) {
       "{0}/machines has a folder for each of {1} machines, to become its /etc/tidal.\n"
       "The rest of {0} holds the keys of the entire site: keep it off them, and keep a copy.\n",
       flags.site, written.machines.size());
-  if (written.schedule_changed) {
+  if (written.schedule_changed && flags.regroups) {
+    fmt::print("Give EVERY machine its folder, and restart none before the planned stop.\n");
+  } else if (written.schedule_changed) {
     fmt::print(
         "The schedule has CHANGED. If the array is running, stop all of it before you deploy.\n");
   }
@@ -151,6 +154,8 @@ void add_init_command(CLI::App& app) {
   auto* command = app.add_subcommand("init", "Write a site's config and keys, and each machine's");
   command->add_option("site", flags->site, "The site's folder")->type_name("DIR")->required();
   add_new_site_flags(*command, flags->new_site);
+  command->add_flag("--regroup", flags->regroups,
+                    "Take another turbines_per_controller, for the planned stop to format 14");
   command->add_flag("--json", flags->json, "Print JSON");
   command->footer(
       "Example: tidal init site --turbines 12 --hosts 10.0.1.{1..6} --plants 10.0.9.1 --gateways "
@@ -162,7 +167,8 @@ void add_init_command(CLI::App& app) {
     const std::filesystem::path site = flags->site;
     if (!is_new && exists(site / "array.toml"))
       require_first_laws(site / "array.toml", site / "laws");
-    print_site(init_site(flags->site, is_new ? std::optional{flags->new_site} : std::nullopt),
+    print_site(init_site(flags->site, is_new ? std::optional{flags->new_site} : std::nullopt,
+                         flags->regroups),
                *flags);
   });
 }

@@ -14,9 +14,11 @@
 #include "config/toml_table.hpp"
 #include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
+#include "core/schedule/regrouping.hpp"
 #include "core/schedule/stage.hpp"
 #include "gateway/http/messages.hpp"
 #include "law/installed_libraries.hpp"
+#include "migration/folders/regroup.hpp"
 #include "os/clocks.hpp"
 #include "os/store.hpp"
 #include "os/system.hpp"
@@ -165,6 +167,10 @@ std::vector<GatewayConfig> last_gateways(const fs::path& folder) {
 void require_same_placement(const fs::path& folder, const ArrayConfig& config) {
   if (!has_disks(folder)) return;
   const ArrayConfig last = read_config(folder / up_config_name).array;
+  if (last.turbines_per_controller != config.turbines_per_controller &&
+      migration::has_old_stores(folder / SiteFiles{}.data)) {
+    return require_regrouping(last, config);
+  }
   require_same_groups(last, config);
   if (keeps_placement(last, config)) return;
   throw InputError(fmt::format(
@@ -473,9 +479,13 @@ void run_array(const UpOptions& options) {
   const fs::path& folder = options.folder;
   const os::Descriptor lock = os::lock_folder(folder);
   require_same_placement(folder, config);
-  migration::migrate_machine(folder / SiteFiles{}.data);
-  clear_last_run(folder);
   LaunchPlan launch = launch_in(folder, site);
+  // The config goes first, so that a run which is cut short is finished with the same groups.
+  if (migration::awaits_regrouping(launch))
+    write_private_file(folder / up_config_name, to_toml(site));
+  migration::regroup_machine(launch);
+  migration::migrate_machine(launch.data);
+  clear_last_run(folder);
   const os::DemoMailbox demo;
   launch.demo = &demo;
 

@@ -115,11 +115,12 @@ bool keeps_placement(const ArrayConfig& now, const ArrayConfig& next) {
 void require_same_groups(const ArrayConfig& now, const ArrayConfig& next) {
   const auto require_same = [&](std::string_view key, TurbineId ArrayConfig::*size) {
     if (next.*size == now.*size) return;
-    throw InputError{
-        fmt::format("{0} was {1} and is now {2}, which would part turbines from their saved "
-                    "setpoints and stops: "
-                    "set it back to {1}, or begin a new site in another folder",
-                    key, now.*size, next.*size)};
+    throw InputError{fmt::format(
+        "{0} was {1} and is now {2}, which would part turbines from their saved "
+        "setpoints and stops: "
+        "set it back to {1}, or begin a new site in another folder. A site of an earlier "
+        "release may change it at its planned stop, with `tidal init --regroup`",
+        key, now.*size, next.*size)};
   };
   require_same("turbines_per_controller", &ArrayConfig::turbines_per_controller);
   if (now.turbines_per_controller == 1) return;

@@ -95,4 +95,14 @@ void migrate_folder(const fs::path& folder) {
   if (needs_migration(folder)) convert(folder);
 }
 
+void migrate_if_gateway(const fs::path& folder) {
+  if (is_of("gateway-", folder)) migrate_folder(folder);
+}
+
+std::set<fs::path> old_plant_folders(const fs::path& data) {
+  return folders_in(data, [](const fs::path& folder) {
+    return is_of("plant-", folder) && has_old_store(folder);
+  });
+}
+
 }  // namespace tidal::migration

@@ -5,10 +5,13 @@
 // step, and is converted from nothing but itself. So a power cut leaves each file old or new, and
 // the next start carries on. Machines need not agree on when to do it, and an old disk that is put
 // back years later is converted like any other.
+//
+// A site that takes groups at the same time needs regroup.hpp first.
 #pragma once
 
 #include <filesystem>
 #include <map>
+#include <set>
 
 #include "core/base/ids.hpp"
 
@@ -27,5 +30,9 @@ void migrate_machine(const std::filesystem::path& data);
 
 // The same for one of those folders, whose process must not be running.
 void migrate_folder(const std::filesystem::path& folder);
+
+// For a site with groups, where only regroup.hpp may convert the store of a replica or a plant.
+void migrate_if_gateway(const std::filesystem::path& folder);
+std::set<std::filesystem::path> old_plant_folders(const std::filesystem::path& data);
 
 }  // namespace tidal::migration

@@ -68,6 +68,14 @@ std::set<int> store_formats(const fs::path& file) {
   return formats;
 }
 
+void require_all_read(const fs::path& file) {
+  std::error_code error;
+  if (symlink_status(file, error).type() == fs::file_type::not_found) return;
+  if (read_store(file).is_read_in_full) return;
+  os::fail_to("read all of " + file.string(),
+              "mend its owner or its disk, or move its folder away");
+}
+
 OldStore::OldStore(fs::path file) : file_(std::move(file)) {
   const StoreFileV11 old = read_store(file_);
   if (!old.is_read_in_full || old.slots.empty()) {

@@ -13,6 +13,9 @@ namespace tidal::migration {
 // The formats of the intact slots. A store without any counts as empty, as it always has.
 std::set<int> store_formats(const std::filesystem::path& file);
 
+// Throws InputError if the file may be there, but cannot be read to its end.
+void require_all_read(const std::filesystem::path& file);
+
 // The value that the old build would have started from. To read it changes nothing and takes no
 // lock, so that build may still be running. All that can fail here throws InputError.
 class OldStore {

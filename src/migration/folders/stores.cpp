@@ -90,10 +90,15 @@ void migrate_replica_store(const fs::path& folder) {
 
 // A plant sizes its slots by all the turbines that it ever had, and retired ones are not in its
 // store. The value goes into the first slot, so the file only has to be long enough.
-void migrate_plant_store(const fs::path& folder) {
+void migrate_plant_store(const fs::path& folder, const Regrouping* regrouping) {
   const StoreConversion conversion{folder / os::store_file_name};
   std::vector<os::SavedTurbine> turbines = turbines_in(conversion);
   if (conversion.format() < 12) keep_proofs_on_record(turbines, folder);
+  if (regrouping != nullptr) {
+    for (auto& [turbine, state] : turbines) {
+      state.assignment.hosts = regrouping->reseated(turbine, state.assignment.hosts);
+    }
+  }
   std::vector<std::byte> value;
   os::pack(turbines, value, oldest_format);
   const std::size_t had_room_for = conversion.file_bytes() / 2 / plant_bytes_per_turbine_v11;

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "core/schedule/regrouping.hpp"
 #include "os/shell/programs.hpp"
 
 namespace tidal::migration {
@@ -13,6 +14,7 @@ DiskState read_old_replica_store(const std::filesystem::path& folder);
 std::vector<os::SavedTurbine> read_old_plant_store(const std::filesystem::path& folder);
 
 void migrate_replica_store(const std::filesystem::path& folder);
-void migrate_plant_store(const std::filesystem::path& folder);
+void migrate_plant_store(const std::filesystem::path& folder,
+                         const Regrouping* regrouping = nullptr);
 
 }  // namespace tidal::migration

@@ -169,16 +169,6 @@ void add_plant_specs(std::uint16_t plant, const LaunchPlan& launch,
   }
 }
 
-// These names are part of the disk format. The host appears only if the replica has moved away from
-// its first host.
-std::string folder_name(Instance replica, const Schedule& schedule) {
-  const auto [node, host] = replica;
-  const std::string name = fmt::format("turbine-{}-seat-{}", node.unit, node.index);
-  const bool is_first = node.unit < schedule.units.size() &&
-                        host == schedule.units[node.unit].replicas[node.index].first_host;
-  return is_first ? name : fmt::format("{}-host-{}", name, host);
-}
-
 // Of a controller's folder. A name with a dot is that of somebody's copy.
 std::optional<TurbineId> first_unit_in(const std::filesystem::path& folder) {
   constexpr std::string_view prefix = "turbine-";
@@ -267,6 +257,16 @@ std::vector<ProcessSpec> planned_processes(const LaunchPlan& launch) {
   return specs;
 }
 
+// These names are part of the disk format. The host appears only if the replica has moved away from
+// its first host.
+std::string controller_folder_name(Instance replica, const Schedule& schedule) {
+  const auto [node, host] = replica;
+  const std::string name = fmt::format("turbine-{}-seat-{}", node.unit, node.index);
+  const bool is_first = node.unit < schedule.units.size() &&
+                        host == schedule.units[node.unit].replicas[node.index].first_host;
+  return is_first ? name : fmt::format("{}-host-{}", name, host);
+}
+
 ProcessSpec controller_spec(Instance controller, const LaunchPlan& launch) {
   const auto [node, host] = controller;
   const Group& group = launch.schedule.units[node.unit].group;
@@ -277,7 +277,7 @@ ProcessSpec controller_spec(Instance controller, const LaunchPlan& launch) {
   return {.nodes = {controller},
           .title = fmt::format("{} seat {} host {}", turbines, node.index, host),
           .program = launch.programs / "tidal-controller",
-          .data_folder = launch.data / folder_name(controller, launch.schedule),
+          .data_folder = launch.data / controller_folder_name(controller, launch.schedule),
           .units = {units.begin(), units.end()}};
 }
 
@@ -343,20 +343,29 @@ void prepare(const ProcessSpec& spec, const Schedule& schedule,
   }
 }
 
+std::vector<std::filesystem::path> controller_folders_in(const std::filesystem::path& data) {
+  std::vector<std::filesystem::path> folders;
+  for (const auto& parent : {data, data / released_folder_name}) {
+    std::error_code absent;
+    std::ranges::copy_if(std::filesystem::directory_iterator{parent, absent},
+                         std::back_inserter(folders),
+                         [](const auto& entry) { return first_unit_in(entry).has_value(); });
+  }
+  return folders;
+}
+
+// If the folder's unit begins no group now, any state in it names the wrong unit.
+void require_same_group(const std::filesystem::path& folder, const LaunchPlan& launch) {
+  const std::optional<TurbineId> first = first_unit_in(folder);
+  if (!first || *first >= launch.schedule.units.size()) return;
+  const Group& group = launch.schedule.units[*first].group;
+  os::DiskFile file{folder / os::store_file_name, os::GroupStore::file_bytes(group)};
+  os::GroupStore{file, group, launch.site_id}.require_same_group(folder);
+}
+
 void require_same_groups(const LaunchPlan& launch) {
   if (launch.share.hosts.empty()) return;
-  for (const auto& parent : {launch.data, launch.data / released_folder_name}) {
-    std::error_code absent;
-    for (const std::filesystem::path& folder :
-         std::filesystem::directory_iterator{parent, absent}) {
-      const std::optional<TurbineId> first = first_unit_in(folder);
-      if (!first || *first >= launch.schedule.units.size()) continue;
-      // If the folder's unit begins no group now, any state in it names the wrong unit.
-      const Group& group = launch.schedule.units[*first].group;
-      os::DiskFile file{folder / os::store_file_name, os::GroupStore::file_bytes(group)};
-      os::GroupStore{file, group, launch.site_id}.require_same_group(folder);
-    }
-  }
+  for (const auto& folder : controller_folders_in(launch.data)) require_same_group(folder, launch);
 }
 
 void publish_args(os::SharedArgs& shared_args, const ProcessSpec& spec, const LaunchPlan& launch,

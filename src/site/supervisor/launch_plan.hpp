@@ -88,6 +88,7 @@ void require_in_config(const Share& share, const ArrayConfig& config);
 // if the share names a part that the config lacks.
 std::vector<ProcessSpec> planned_processes(const LaunchPlan& launch);
 
+std::string controller_folder_name(Instance replica, const Schedule& schedule);
 ProcessSpec controller_spec(Instance controller, const LaunchPlan& launch);
 ProcessSpec lanes_spec(const std::vector<Instance>& replicas_of_host, const LaunchPlan& launch);
 ProcessSpec plant_spec(TurbineId turbine, const LaunchPlan& launch);  // of the one that runs it
@@ -107,6 +108,10 @@ void prepare(const ProcessSpec& spec, const Schedule& schedule,
 // Throws InputError if any controller's folder on the machine was saved with other groups than the
 // config makes. The new groups' folders have other names, and would pass for empty disks.
 void require_same_groups(const LaunchPlan& launch);
+void require_same_group(const std::filesystem::path& folder, const LaunchPlan& launch);
+
+// Whatever their groups, and including those that a spare has given up.
+std::vector<std::filesystem::path> controller_folders_in(const std::filesystem::path& data);
 
 // In the data folder. It keeps the folders of controllers that a spare has given up.
 inline constexpr const char* released_folder_name = "released";
