@@ -24,7 +24,9 @@ struct GroupedTurbine {
   // One wake's attempt at the next step, which must change nothing if it is put aside.
   std::optional<LawStep> attempt() {
     const Hash before = law.digest();
-    const LawStep result = law.step(reading(steps));
+    LawStep result = law.step(reading(steps));
+    cause = result.cause;  // since its process may now be ended
+    result.cause = cause;
     library.settle();
     if (!result.is_put_aside) return result;
     EXPECT_EQ(law.digest(), before);
@@ -56,6 +58,7 @@ struct GroupedTurbine {
   TurbineLibrary library;
   LibraryLaw law{library, host_options.cycle};
   HostedLaw lone;
+  std::string cause;
   int steps = 0;
   int times_put_aside = 0;
 };

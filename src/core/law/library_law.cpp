@@ -199,12 +199,8 @@ LawStep LibraryLaw::try_step(const LawInput& given) {
     if (command.mode != Mode::generating && run.calls > 0) run.is_ending = 1;
     const DisconAnswer answer =
         generating ? regulate(run, input, state.pitch_deg) : end_run(run, input);
-    if (answer.outcome.is_put_aside) return {.is_put_aside = true};
     lost_ = lost_ || answer.outcome.lost;
-    if (answer.has_failed() || lost_) {
-      reset();
-      return {{}, answer.outcome.fault, answer.outcome.cause, lost_};
-    }
+    if (answer.has_failed() || lost_) return give_up_step(answer.outcome);
     wanted = answer.demand;
     DisconDemand demand{command.pitch_mdeg / 1e3, static_cast<double>(command.torque_nm)};
     if (generating) {
@@ -233,6 +229,12 @@ LawStep LibraryLaw::try_step(const LawInput& given) {
   }
   if (has_individual_pitch(input.signals)) pitch_each_blade(command, wanted, input.signals);
   return {.actuation = command, .lost = lost_, .may_hold_stop = run.calls > 0};
+}
+
+LawStep LibraryLaw::give_up_step(const DisconOutcome& outcome) {
+  if (outcome.is_put_aside && !lost_) return {.is_put_aside = true};
+  reset();
+  return {{}, outcome.fault, outcome.cause, lost_};
 }
 
 DisconAnswer LibraryLaw::regulate(LibraryRun& run, const LawInput& input,

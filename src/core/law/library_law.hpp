@@ -44,6 +44,7 @@ class LibraryLaw final : public RunningLaw {
   struct LibraryRun;
 
   LawStep try_step(const LawInput& given);
+  LawStep give_up_step(const DisconOutcome& outcome);
   DisconAnswer regulate(LibraryRun& run, const LawInput& input, double commanded_pitch_deg);
   DisconAnswer end_run(LibraryRun& run, const LawInput& input);
   [[nodiscard]] bool has_run_out(std::uint32_t calls, const DisconOutcome& last) const;
