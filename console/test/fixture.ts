@@ -24,11 +24,28 @@ async function isHealthy(gateway: number) {
   );
 }
 
-const untilHealthy = () =>
-  eventually(
-    "the array to be healthy",
-    async () => (await isHealthy(0).catch(() => false)) && isHealthy(1).catch(() => false),
-  );
+async function untilHealthy(meanwhile?: () => Promise<unknown>) {
+  try {
+    await eventually("the array to be healthy", async () => {
+      await meanwhile?.().catch(() => {});
+      return (await isHealthy(0).catch(() => false)) && isHealthy(1).catch(() => false);
+    });
+  } catch (error) {
+    const paths = ["/summary", "/gateways", "/turbines/0"];
+    const state = await Promise.all(paths.map((path) => array.call(path).catch(String)));
+    throw new Error(`${error}: ${JSON.stringify(state)}`);
+  }
+}
+
+/** A machine that stalls for half a second latches turbines, which must not fail every later test. */
+async function restartAfterLostControl() {
+  for (let turbine = 0; turbine < turbines; ++turbine) {
+    const cause = (await statusOf(turbine)).stop?.cause;
+    if (cause !== "watchdog" && cause !== "no_majority") continue;
+    console.log(`Turbine ${turbine} had lost its controllers, and is restarted.`);
+    await array.call("/restart", { turbines: [turbine] });
+  }
+}
 
 /** Its turbines and hosts have no names, so that tests find them by their numbers. */
 export const useLiveArray = (...flags: string[]) => useNamedArray("--no-names", ...flags);
@@ -40,12 +57,14 @@ export function useNamedArray(...flags: string[]) {
       launch(),
     ]);
     await untilHealthy();
-    for (const [name, role] of Object.entries(people))
-      await array.call("/accounts", { name, role, password });
+    for (const [name, role] of Object.entries(people)) {
+      const answer = await array.call("/accounts", { name, role, password });
+      assert.ok(answer.outcome, JSON.stringify(answer));
+    }
   });
   beforeEach(async () => {
     violations = [];
-    await untilHealthy();
+    await untilHealthy(restartAfterLostControl);
     await array.call("/setpoints", { turbines: "all", run: true, power_limit_w: 500_000 });
   });
   afterEach(async () => {
