@@ -41,3 +41,9 @@ def controllers_pss_kib(parent):
         except OSError:
             continue  # it ended meanwhile
     return memory
+
+
+def anonymous_kib(process: int) -> int:
+    """Its share of what is resident and no file's, which is where a leak would show."""
+    totals = Path(f"/proc/{process}/smaps_rollup").read_text()
+    return sum(map(int, re.findall(r"^Pss_(?:Anon|Shmem): +(\d+)", totals, re.MULTILINE)))

@@ -47,8 +47,11 @@ def apply_shipped_settings() -> None:
 class BridgedSite(Site):
     """Network n is 10.n.0.0/16."""
 
-    def __init__(self, tidal: Path, folder: Path, turbines: int, hosts: int, networks: int) -> None:
-        super().__init__(tidal, folder, turbines, hosts, subnets=["10.0", "10.1"][:networks])
+    def __init__(
+        self, tidal: Path, folder: Path, turbines: int, hosts: int, networks: int, **layout: int
+    ) -> None:
+        subnets = ["10.0", "10.1"][:networks]
+        super().__init__(tidal, folder, turbines, hosts, subnets=subnets, **layout)
         self._outside = this_namespace()
         self._namespaces: dict[Machine, int] = {}
         for network in range(networks):
@@ -88,6 +91,13 @@ class BridgedSite(Site):
             yield
         finally:
             ip(*(f"link set {port} up" for port in ports))
+
+    def limit_rate(self, machine: Machine, mbit_s: float) -> None:
+        """On the first network, in each direction, behind a queue of 20 ms."""
+        shape = ["root", "tbf", "rate", f"{mbit_s}mbit", "burst", "32k", "latency", "20ms"]
+        subprocess.run(["tc", "qdisc", "add", "dev", port_of(machine, 0), *shape], check=True)
+        with self.inside(machine):
+            subprocess.run(["tc", "qdisc", "add", "dev", "eth0", *shape], check=True)
 
     def launch(self, machine: Machine, tidal: Path | None = None, **environment: str) -> None:
         with self.inside(machine):
