@@ -8,6 +8,7 @@ order was not saved, memory grew, or `tidal check` found fault. Needs root, and 
 import argparse
 import json
 import os
+import shutil
 import statistics
 import subprocess
 import sys
@@ -20,7 +21,7 @@ from typing import Any
 import usage
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "tests/system"))
-from harness import bridged_site, client, launcher, load  # noqa: E402
+from harness import bridged_site, client, launcher, load  # type: ignore[import] # noqa: E402
 
 Machine = tuple[str, int]
 
@@ -78,6 +79,7 @@ def commission(site: DividedSite, mbit_s: float) -> Any:
     site.edit_config("records_cap_mib = 1024", f"records_cap_mib = {RECORDS_CAP_MIB}")
     for machine in site.addresses:
         site.limit_rate(machine, mbit_s)
+        shutil.copytree(site.site / "laws", site.home(machine) / "laws")
     site.start()
     reader = client.Client(site, 0)
 
