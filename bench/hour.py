@@ -107,7 +107,8 @@ def run(site: DividedSite, flags: argparse.Namespace) -> dict[str, Any]:
         if number == 3 * SAMPLES // 4:
             site.launch(DYING_HOST)
         time.sleep(max(began + flags.seconds * (number + 1) / SAMPLES - time.monotonic(), 0))
-        print(f"{time.monotonic() - began:.0f} s:", dict(counters(site) - before), file=sys.stderr)
+        missed = (counters(site) - before)["missed_cycles_total"]
+        print(f"{time.monotonic() - began:.0f} s: {missed} cycles missed", file=sys.stderr)
     counted, summary, last = counters(site) - before, reader.get("/summary"), sample(site)
     seconds, withheld_s = time.monotonic() - began, usage.withheld_s() - withheld_s
     requests = load.finish([operators], reader)["requests"]
@@ -166,7 +167,9 @@ def main() -> int:
         finally:
             site.stop()
         if not flags.no_check:
-            check = subprocess.run([tidal, "check", site.gather_records()], stdout=sys.stderr)
+            records = site.gather_records()
+            shutil.copytree(site.site / "laws", records / "laws")
+            check = subprocess.run([tidal, "check", records], stdout=sys.stderr)
             result["check_status"] = check.returncode
     print(json.dumps(result))
     return 0 if has_passed(result) else 1
