@@ -150,6 +150,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [export-without-guesses](export-without-guesses.md): turbines that are born stopped, and shares after old disks
 - [doubt-and-deadlines](doubt-and-deadlines.md): a lower export limit in spite of doubt, and one deadline for each order
 - [routes-and-typed-text](routes-and-typed-text.md): proxies, name servers, and text as people type it
+- [changes-in-formats-12-and-13](changes-in-formats-12-and-13.md): every change of those two releases
 - [migration](migration.md): opening what earlier releases stored
 - [regrouping](regrouping.md): giving an existing site groups, and the default size of a group
 - [one-harness](one-harness.md): where each outside check now lives, and [its runs](promise-check-runs.md)
