@@ -4,7 +4,7 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-51 are open. Of those, 4 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+52 are open. Of those, 4 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
 ## Open: tried, and not fixed in full (42)
 
@@ -54,7 +54,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - 400 turbines under ROSCO, which 3bddfc9d nearly carried, now stop without any fault ([TOLL-1](toll-1.md))
 - Five promises are weaker than in 793f886a, and are neither restored nor accepted ([WEAKER-1](weaker-1.md))
 
-## Open: not reached (9)
+## Open: not reached (10)
 
 **Found since the audit**
 - After forced starts, a unit can stay blocked as `disks_disagree` ([LISTED-27](listed-27.md))
@@ -66,6 +66,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A controller's account of its replicas and their saves is under no checksum ([SHOAL-8](shoal-8.md), no test yet)
 - The judges check only part of an automatic restart, and trust a turbine's word on a proof test ([SHOAL-9](shoal-9.md), no test yet)
 - After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
+- The simulator's oracle flags an order that a power cut lost before it was saved ([WRACK-1](wrack-1.md))
 
 ## Fixed (932)
 
