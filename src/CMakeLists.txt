@@ -36,7 +36,7 @@ tidal_library(turbine_run turbine/run tidal_turbine_setup tidal_shell)
 
 # ---- A site's machines ----
 
-tidal_library(site site tidal_os tidal_record tidal_turbine_setup nlohmann_json::nlohmann_json OpenSSL::Crypto)
+tidal_library(site site tidal_os tidal_hosted_law tidal_record tidal_turbine_setup nlohmann_json::nlohmann_json OpenSSL::Crypto)
 tidal_embed(site ${PROJECT_SOURCE_DIR}/deploy/array.toml) # which `tidal init` fills in
 tidal_embed(site ${PROJECT_SOURCE_DIR}/deploy/sysctl.conf) # which `tidal doctor` checks
 tidal_library(supervisor site/supervisor tidal_site tidal_record tidal_shell)

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "core/schedule/array_config.hpp"
+#include "core/schedule/host_needs.hpp"
 #include "core/schedule/link_rates.hpp"
 #include "core/schedule/plan.hpp"
 #include "core/schedule/stage.hpp"
@@ -91,6 +92,22 @@ std::string rates_text(const Schedule& schedule) {
   return fmt::format("  Mbit/s that a link needs: {}\n", fmt::join(rates, ", "));
 }
 
+std::string needs_text(const Schedule& schedule) {
+  constexpr std::string_view row = "{:>4}  {:>6} {:>7}  {:>21} {:>7}  {:>7}\n";
+  const auto tenths = [](double figure) { return fmt::format("{:.1f}", figure); };
+  const LinkRates rates = link_rates_of(schedule);
+  std::string text =
+      "What each host needs, also while another is dead or returning:\n" +
+      fmt::format(row, "host", "cores", "MiB", "with a library: cores", "MiB", "Mbit/s");
+  for (HostId host = 0; const auto& [built_in, with_library] : host_needs_of(schedule)) {
+    text += fmt::format(row, host, tenths(built_in.cores), built_in.memory_mib,
+                        tenths(with_library.cores), with_library.memory_mib,
+                        tenths(rates.of(schedule.config.hosts[host].ports)));
+    ++host;
+  }
+  return text;
+}
+
 OrderedJson slots_json(const Timing& timing) {
   OrderedJson slots;
   for (const SlotAssignment& entry : slot_table) {
@@ -105,7 +122,18 @@ OrderedJson slots_json(const Timing& timing) {
   return slots;
 }
 
-OrderedJson hosts_json(const std::vector<HostConfig>& hosts, const PlacementStats& stats) {
+OrderedJson needs_json(const HostNeeds& needs, double mbit_s) {
+  return {{"cores", needs.built_in.cores},
+          {"memory_mib", needs.built_in.memory_mib},
+          {"cores_with_library", needs.with_library.cores},
+          {"memory_with_library_mib", needs.with_library.memory_mib},
+          {"mbit_s", mbit_s}};
+}
+
+OrderedJson hosts_json(const Schedule& schedule, const PlacementStats& stats) {
+  const std::vector<HostConfig>& hosts = schedule.config.hosts;
+  const std::vector<HostNeeds> needs = host_needs_of(schedule);
+  const LinkRates rates = link_rates_of(schedule);
   OrderedJson list;
   for (std::size_t index = 0; index < hosts.size(); ++index) {
     list.push_back({{"host", index},
@@ -116,7 +144,8 @@ OrderedJson hosts_json(const std::vector<HostConfig>& hosts, const PlacementStat
                     {"controllers", stats.hosts[index].controllers},
                     {"replicas", stats.hosts[index].replicas},
                     {"leaders", stats.hosts[index].leaders},
-                    {"most_in_one_phase", stats.hosts[index].most_in_one_phase}});
+                    {"most_in_one_phase", stats.hosts[index].most_in_one_phase},
+                    {"needs", needs_json(needs[index], rates.of(hosts[index].ports))}});
   }
   return list;
 }
@@ -197,9 +226,10 @@ std::string describe_stage(const Schedule& schedule) {
 
 std::string describe(const Schedule& schedule) {
   const PlacementStats stats = placement_stats_of(schedule);
-  return fmt::format("{}{}{}\n{}\n{}", summary_text(schedule, stats), rates_text(schedule),
+  return fmt::format("{}{}{}\n{}\n{}\n{}", summary_text(schedule, stats), rates_text(schedule),
                      schedule.config.stage_in_progress ? "\n" + describe_stage(schedule) : "",
-                     slots_text(schedule.config.timing), hosts_text(schedule.config.hosts, stats));
+                     slots_text(schedule.config.timing), hosts_text(schedule.config.hosts, stats),
+                     needs_text(schedule));
 }
 
 std::string describe_in_json(const Schedule& schedule) {
@@ -220,7 +250,7 @@ std::string describe_in_json(const Schedule& schedule) {
                    {"worst_pair", stats.worst_pair},
                    {"sharing_pairs", stats.sharing_pairs},
                    {"slots", slots_json(timing)},
-                   {"hosts", hosts_json(schedule.config.hosts, stats)},
+                   {"hosts", hosts_json(schedule, stats)},
                    {"gateways", OrderedJson::array()}};
   for (const auto& [kind, rate] : highest_rates(schedule)) json["needed_mbit_s"][kind] = rate;
   for (const Address gateway : schedule.gateways) json["gateways"].push_back(to_string(gateway));

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/schedule/array_config.hpp"
+#include "core/schedule/link_rates.hpp"
 #include "core/schedule/plan.hpp"
 #include "os/realtime.hpp"
 #include "site/doctor.hpp"
@@ -142,6 +143,36 @@ Finding judge_kernel(const std::vector<std::string>& unfit_settings) {
   if (unfit_settings.empty()) return {"kernel", "its buffers and neighbour settings suffice"};
   return {"kernel", fmt::to_string(fmt::join(unfit_settings, "; ")),
           "run `sysctl --system`, and see that no file overrides /usr/lib/sysctl.d/40-tidal.conf"};
+}
+
+void judge_capacity(const Capacity& present, bool has_libraries, const Schedule& schedule,
+                    const Share& share, Diagnosis& diagnosis) {
+  const std::vector<HostNeeds> needs = host_needs_of(schedule);
+  Capacity needed;
+  for (const HostId host : share.hosts) {
+    needed += has_libraries ? needs[host].with_library : needs[host].built_in;
+  }
+  const char* law = has_libraries ? "with a library" : "without a library";
+  diagnosis.findings.push_back(finding(
+      "cores", fmt::format("{}; the plan needs {:.1f} {}", present.cores, needed.cores, law),
+      present.cores >= needed.cores, "give the machine more cores, or the site more hosts"));
+  diagnosis.findings.push_back(finding(
+      "memory",
+      fmt::format("{} MiB; the plan needs {} {}", present.memory_mib, needed.memory_mib, law),
+      present.memory_mib >= needed.memory_mib,
+      "give the machine more memory, or the site more hosts"));
+}
+
+// Each network carries all the traffic, so the slower interface counts.
+Finding judge_rate(const Hardware& hardware, const Schedule& schedule, const Share& share) {
+  const double needed =
+      link_rates_of(schedule).machines.at(parts_of(schedule, share).at(0).probe_address.ip);
+  const std::string plan = fmt::format("the plan needs {:.1f} Mbit/s", needed);
+  if (hardware.link_mbit_s.empty()) return {"rate", "no interface states one; " + plan};
+  const auto& [name, mbit_s] = *std::ranges::min_element(
+      hardware.link_mbit_s, {}, [](const auto& each) { return each.second; });
+  return finding("rate", fmt::format("{} has {} Mbit/s; {}", name, mbit_s, plan), mbit_s >= needed,
+                 "see to its cable and its switch's port, or give it a faster link");
 }
 
 // The checks that matter only on a machine with controllers or turbines.
@@ -305,6 +336,11 @@ Diagnosis diagnose(const Measurements& measured, const Schedule& schedule, const
   const auto add = [&](Finding next) { diagnosis.findings.push_back(std::move(next)); };
   if (schedule.config.networks() > 1) add(judge_networks(measured.probe_results));
   add(judge_kernel(measured.unfit_settings));
+  if (const auto& hardware = measured.hardware) {
+    if (!share.hosts.empty())
+      judge_capacity(hardware->capacity, measured.has_libraries, schedule, share, diagnosis);
+    add(judge_rate(*hardware, schedule, share));
+  }
   if (share.needs_real_time()) judge_timekeeping(measured, timing, share, diagnosis);
   if (share.needs_real_time() || measured.array_after) add(judge_horizon(measured, timing, share));
   if (measured.array_after) add(judge_restarts(*measured.array_after, timing));

@@ -13,6 +13,7 @@
 #include "config/config.hpp"
 #include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
+#include "law/installed_libraries.hpp"
 #include "os/clocks.hpp"
 #include "os/realtime.hpp"
 #include "os/sockets.hpp"
@@ -187,9 +188,11 @@ Percentiles Percentiles::of(Samples samples) {
 
 Measurements measure_machine(const Schedule& schedule, const Share& share, const Keyring& keyring,
                              const fs::path& data, Duration span) {
+  const std::set<std::string> interfaces = interfaces_of(schedule, share);
   Measurements measured{.real_time = os::may_run_in_real_time(),
                         .taken_ports = taken_ports(schedule, share),
-                        .unfit_settings = unfit_kernel_settings(interfaces_of(schedule, share))};
+                        .unfit_settings = unfit_kernel_settings(interfaces),
+                        .hardware = hardware_of(interfaces)};
   const ProbeResponder responder{schedule, share, keyring};
   const TrueTime start = os::true_now();
 
@@ -235,6 +238,8 @@ Diagnosis examine(const std::filesystem::path& config, Duration span,
   const TrueTime start = os::true_now();
   Measurements measured = measure_machine(schedule, share, keyring, site.files.data, span);
   measured.own_plants = own_plants_among(measured.probe_results, site, schedule, share, start);
+  measured.has_libraries =
+      !law::installed_libraries(config.parent_path() / law::laws_folder_name).empty();
   measured.certificate_left = certificate_left;
   measured.array_before = before.get();
   if (measured.array_before) measured.array_after = counters();

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "site/hardware.hpp"
 #include "site/peer_probe.hpp"
 
 namespace tidal {
@@ -45,6 +46,8 @@ struct Measurements {
   std::optional<ArrayCounters> array_before;
   std::optional<ArrayCounters> array_after;
   std::vector<std::string> unfit_settings;  // see kernel_settings.hpp
+  std::optional<Hardware> hardware;
+  bool has_libraries = false;  // installed, whether or not any turbine runs one
 };
 
 // Measures for `span`, and answers other machines' probes meanwhile. Throws InputError if the

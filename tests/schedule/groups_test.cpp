@@ -5,6 +5,7 @@
 
 #include "config/config.hpp"
 #include "core/base/random.hpp"
+#include "core/schedule/host_needs.hpp"
 #include "core/schedule/link_budget.hpp"
 #include "core/schedule/link_rates.hpp"
 #include "core/schedule/plan.hpp"
@@ -204,6 +205,19 @@ TEST(LinkRates, ThatAreStatedTooLowAreRefused) {
     config.link_mbit_s = needed - 0.1;
     EXPECT_THAT(refusal_of([&] { plan(config); }), HasSubstr("give it a faster link"));
   }
+}
+
+TEST(Groups, AHostsNeedsFollowItsControllersAndItsCycleAndASpareIsSizedLikeTheBusiest) {
+  ArrayConfig config = with_loopback_spares(grouped(950, 4, 50, 50), 1);
+  const std::vector<HostNeeds> needs = host_needs_of(plan(config));
+  const auto cores = [](const HostNeeds& host) { return host.built_in.cores; };
+  const auto [least, most] = std::ranges::minmax(std::span{needs}.first(4), {}, cores);
+  EXPECT_LT(cores(least), cores(most));
+  EXPECT_EQ(cores(needs[4]), cores(most));
+  EXPECT_GT(most.with_library.cores, most.built_in.cores);
+  config.timing.cycle *= 2;
+  EXPECT_NEAR(cores(host_needs_of(plan(config))[4]), cores(most) / 2, 0.1);
+  EXPECT_GT(cores(host_needs_of(plan(grouped(950, 4, 50, 1)))[0]), 2 * cores(most));
 }
 
 }  // namespace

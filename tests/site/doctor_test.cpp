@@ -1,9 +1,13 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include "config/config.hpp"
 #include "core/schedule/array_config.hpp"
+#include "core/schedule/link_rates.hpp"
 #include "core/schedule/plan.hpp"
+#include "os/scratch_folder.hpp"
 #include "site/doctor.hpp"
 
 namespace tidal {
@@ -45,6 +49,37 @@ class Doctor : public ::testing::Test {
   Measurements measured_{
       .real_time = true, .lateness = {50us, 200us, 5ms}, .disk_sync = {1ms, 3ms, 9ms}};
 };
+
+TEST_F(Doctor, AMachineIsHeldToTheCoresMemoryAndRateOfThePlan) {
+  ArrayConfig config = loopback_config(1000, 3);
+  config.turbines_per_station = config.turbines_per_controller = 50;
+  schedule_ = plan(config);
+  const Capacity needed = host_needs_of(schedule_)[0].built_in;
+  const double mbit_s = link_rates_of(schedule_).of(config.hosts[0].ports);
+  const auto problems_with = [&](const Hardware& hardware) {
+    measured_.hardware = hardware;
+    return problems();
+  };
+  EXPECT_THAT(problems_with({needed, {{"eth0", mbit_s}}}), IsEmpty());
+  EXPECT_THAT(problems_with({{needed.cores - 0.1, needed.memory_mib}}), ElementsAre("cores"));
+  EXPECT_THAT(problems_with({{needed.cores, needed.memory_mib - 1}}), ElementsAre("memory"));
+  EXPECT_THAT(problems_with({needed, {{"eth0", mbit_s}, {"eth1", mbit_s - 1}}}),
+              ElementsAre("rate"));
+  measured_.has_libraries = true;
+  EXPECT_THAT(problems_with({needed}), ElementsAre("cores", "memory"));
+}
+
+TEST(Hardware, HasTheRateOfEachInterfaceThatStatesOne) {
+  const ScratchFolder root;
+  for (const auto& [name, speed] : {std::pair{"eth0", "1000\n"}, std::pair{"virtual", "-1\n"}}) {
+    std::filesystem::create_directory(root / name);
+    std::ofstream{root / name / "speed"} << speed;
+  }
+  const Hardware found = hardware_of({"eth0", "virtual", "gone"}, root.path());
+  EXPECT_THAT(found.link_mbit_s, ElementsAre(testing::Pair("eth0", 1000)));
+  EXPECT_GE(found.capacity.cores, 1);
+  EXPECT_GT(found.capacity.memory_mib, 100);
+}
 
 TEST_F(Doctor, AFitMachineIsToldToChangeNothingHoweverFarItsGateway) {
   measured_.probe_results.back().round_trips.assign(1000, 20ms);
