@@ -17,6 +17,9 @@ CPU is the controllers' run time over 2 s. Memory is the PSS of the controllers 
 | 100 | 10 | 20.1 | 18.8 | 93 | 125 |
 | 10 | 1 | 117 | 80 | 21 | 58 |
 
+Under ROSCO, drills of 3 s took 381 KiB more for each replica in groups of 50, and 694 in groups of one. They took only 9 and 8 µs more, but their rotors had hardly
+started. So the model adds 20 and 54 µs, from longer measurements of the library's host.
+
 A nearly idle host pays more for each wake, but then it needs only a fraction of a core. The plan asks for twice the model, since the design wants hosts
 at most half busy. A dead host adds no work to the others: with one dead for part of a drill, controllers took 3.5 cores, and 4.0 when calm.
 

@@ -14,7 +14,7 @@ struct RunningCost {
   double replica_mib;
 };
 constexpr RunningCost built_in_cost{68, 12, 0.6, 0.25};
-constexpr RunningCost cost_with_library{102, 32, 3.6, 0.35};
+constexpr RunningCost cost_with_library{102, 32, 1.0, 0.65};
 constexpr double supervisor_mib = 32;
 constexpr double headroom = 2;
 
