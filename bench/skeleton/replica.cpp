@@ -28,7 +28,8 @@ namespace {
       port.await(os::true_now() + 1s);
       continue;
     }
-    for (const ReplicaIndex index : {turbine_node_index, ReplicaIndex{0}, ReplicaIndex{1}, ReplicaIndex{2}}) {
+    for (const ReplicaIndex index :
+         {turbine_node_index, ReplicaIndex{0}, ReplicaIndex{1}, ReplicaIndex{2}}) {
       own.to = {self.id.unit, index};
       if (own.to != self.id) port.send(self.unit.at(index), own);
     }

@@ -156,7 +156,8 @@ void start_controllers(std::deque<BareController>& controllers, const Schedule& 
                        const std::vector<Instance>& nodes, const CorePlan& cores) {
   for (const Instance each : nodes) {
     if (!each.node.is_replica()) continue;
-    BareArgs args{each.node, {}, schedule.config.timing, cores.core_of.at(schedule.address_of(each))};
+    BareArgs args{
+        each.node, {}, schedule.config.timing, cores.core_of.at(schedule.address_of(each))};
     for (ReplicaIndex index = 0; index <= turbine_node_index; ++index) {
       args.unit.at(index) = schedule.address_of(NodeId{each.node.unit, index});
     }

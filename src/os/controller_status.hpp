@@ -14,7 +14,7 @@ namespace tidal::os {
 
 // What the supervisor allows a controller, given the load of the whole machine.
 struct alignas(4) CpuGrant {
-  std::uint8_t priority = 0;  // zero for one that is shed, and runs as an ordinary thread
+  std::uint8_t priority = 0;   // zero for one that is shed, and runs as an ordinary thread
   std::uint8_t must_roam = 0;  // not zero if its home core is full
   CpuLoad load;
 };

@@ -127,8 +127,9 @@ struct alignas(FaultControls) LabMemory::LabHeader {
 
 LabMemory::LabMemory(std::vector<Instance> nodes)
     : memory_(sizeof(LabHeader) +
-              nodes.size() * (sizeof(FaultControls) + nodes.size() * sizeof(RouteNumbers) +
-                              sizeof(Instance)) + most_late_visits * sizeof(LateVisit)) {
+              nodes.size() *
+                  (sizeof(FaultControls) + nodes.size() * sizeof(RouteNumbers) + sizeof(Instance)) +
+              most_late_visits * sizeof(LateVisit)) {
   header().nodes = nodes.size();
   find_parts();
   std::ranges::sort(nodes);

@@ -159,7 +159,8 @@ class ChildContext {
   // Likewise for what a controller shares with its supervisor, such as its ControllerStatus.
   template <typename Page>
   [[nodiscard]] Page& shared(MemoryWindow window) const {
-    return *reinterpret_cast<Page*>(mappings_.emplace_back(inherited::statuses, window).bytes().data());
+    return *reinterpret_cast<Page*>(
+        mappings_.emplace_back(inherited::statuses, window).bytes().data());
   }
 
   [[nodiscard]] const SharedArgs& shared_args() const { return *shared_args_; }

@@ -40,9 +40,7 @@ void require_free(const PortAddress& address) {
 
 Port::Port(const PortAddress& address, std::size_t most_nodes, const LabMemory* lab,
            std::size_t most_delayed)
-    : host_(address.host),
-      wake_share_(wake_share_of(most_nodes)),
-      lab_(lab) {
+    : host_(address.host), wake_share_(wake_share_of(most_nodes)), lab_(lab) {
   const auto listen_on = [&](Address each) {
     networks_.push_back(
         {UdpSocket{each, address.second_ip != 0 ? IfMissing::await : IfMissing::refuse},

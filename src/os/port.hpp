@@ -141,7 +141,7 @@ class Port {
   std::size_t wake_share_;
   const LabMemory* lab_;
   std::vector<NetworkSocket> networks_;
-  TrueTime last_read_;                // when it began, since a pause may fall anywhere in a wake
+  TrueTime last_read_;  // when it began, since a pause may fall anywhere in a wake
   bool is_flooded_ = false;
   bool was_mostly_junk_ = false;  // the last read
 };

@@ -149,7 +149,8 @@ void UdpSocket::accept_only(std::size_t fewest_bytes, std::uint8_t mark,
   constexpr std::uint32_t udp_header_bytes = 8;
   auto steps = std::to_array<sock_filter>({
       {BPF_LD | BPF_W | BPF_LEN, 0, 0, 0},
-      {BPF_JMP | BPF_JGE | BPF_K, 0, 5, static_cast<std::uint32_t>(udp_header_bytes + fewest_bytes)},
+      {BPF_JMP | BPF_JGE | BPF_K, 0, 5,
+       static_cast<std::uint32_t>(udp_header_bytes + fewest_bytes)},
       {BPF_JMP | BPF_JGE | BPF_K, 4, 0, udp_header_bytes + Inbox::datagram_room},
       {BPF_LD | BPF_B | BPF_ABS, 0, 0, udp_header_bytes},
       {BPF_JMP | BPF_JEQ | BPF_K, 1, 0, mark},

@@ -14,7 +14,8 @@ TimeSpan span(Duration from, Duration until) { return {TrueTime{from}, TrueTime{
 
 Spans stalls_that_delayed(Duration due, Duration done) {
   const Spans stalls{span(10ms, 20ms), span(40ms, 50ms)};
-  const auto found = spans_that_delayed(stalls, {.due = TrueTime{due}, .done = TrueTime{done}}, 10ms);
+  const auto found =
+      spans_that_delayed(stalls, {.due = TrueTime{due}, .done = TrueTime{done}}, 10ms);
   return {found.begin(), found.end()};
 }
 

@@ -52,7 +52,8 @@ TEST_F(ACycleThread, ThatSpinsDropsBelowAllOthersUntilItHasBeenModerateForAWhile
   run(5ms, [](CycleThread& thread) {
     for (const int priority : {joiner_priority, controller_priority}) {
       thread.place(priority, false);
-      for (const TrueTime limit = true_now() + 10s; priority_of(0) == priority && true_now() < limit;) {
+      for (const TrueTime limit = true_now() + 10s;
+           priority_of(0) == priority && true_now() < limit;) {
       }
       EXPECT_EQ(priority_of(0), overrunning_priority);
       int wakes = 0;

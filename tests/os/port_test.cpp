@@ -99,7 +99,8 @@ TEST(APort, ThatFiltersJunkIsGivenOnlyWhatCouldBeAFrame) {
     sender.send(port.address(), junk);
   }
   send_delayed(sender, port.address(), frame_with(1), 1ns);  // as only a drill may
-  for (const std::size_t size : {std::size_t{0}, longest}) sender.send(port.address(), frame_with(size));
+  for (const std::size_t size : {std::size_t{0}, longest})
+    sender.send(port.address(), frame_with(size));
   Reader reader;
   EXPECT_EQ(reader.read(port).body_sizes, (std::vector<std::size_t>{0, longest}));
   EXPECT_EQ(reader.junk, 0U);
@@ -112,7 +113,8 @@ TEST(APort, TellsABacklogOfFramesFromAFloodOfJunk) {
     reader.read(port);
     const UdpSocket sender{any_port};
     const std::vector<std::byte> frame = frame_with(1);
-    for (int sent = 0; sent < 300; ++sent) sender.send(port.address(), is_junk ? Bytes{payload} : frame);
+    for (int sent = 0; sent < 300; ++sent)
+      sender.send(port.address(), is_junk ? Bytes{payload} : frame);
     port.read(reader.inboxes, 256, reader);
     EXPECT_TRUE(port.is_flooded());
     EXPECT_EQ(port.has_backlog(), !is_junk);

@@ -227,7 +227,8 @@ TEST(CorePlan, HostsThatShareAllOfAMachineLoadItsCoresAlikeWithoutCoordination) 
   for (HostId host = 0; host < 40; ++host) {
     const CorePlan own = plan_cores(schedule, Share{{host}}.instances(schedule), cores);
     for (const auto& [address, core] : own.core_of) ++controllers_on[core];
-    EXPECT_EQ(std::ssize(controllers_on), std::min(host + 1, 26)) << "a core was used before its turn";
+    EXPECT_EQ(std::ssize(controllers_on), std::min(host + 1, 26))
+        << "a core was used before its turn";
   }
   for (const auto& [core, count] : controllers_on) EXPECT_LE(count, 2 * 30) << core;
 }
@@ -331,7 +332,8 @@ TEST(ControllerWatch, KillsAControllerThatHangsAsItStartsAndOneThatHangsLater) {
   const Instance starter{NodeId::replica(0, 0)};
   const Instance runner{NodeId::replica(1, 0)};
   std::array<std::atomic<int>, 2> kills{};
-  ControllerWatch watch{os::allowed_cores(), {0}, 10ms, [&](Instance hung) { ++kills.at(hung.node.unit); }};
+  ControllerWatch watch{
+      os::allowed_cores(), {0}, 10ms, [&](Instance hung) { ++kills.at(hung.node.unit); }};
   for (const Instance each : {starter, runner}) {
     watch.watch({.controller = each});
     watch.slot_of(each).process = stopped;
@@ -370,7 +372,8 @@ TEST(CoreRescue, MovesAndWakesAControllerThatOversleepsAndNoOther) {
     return activity_of(child).core == cores.back() && os::priority_of(child) > 0 &&
            !activity_of(child).needs_cpu_or_disk;
   };
-  for (int waits = 0; !is_asleep(overslept) && waits < 10'000; ++waits) std::this_thread::sleep_for(1ms);
+  for (int waits = 0; !is_asleep(overslept) && waits < 10'000; ++waits)
+    std::this_thread::sleep_for(1ms);
   statuses->at(0).sleeps_until = os::true_now() + 1h;
   statuses->at(1).sleeps_until = os::true_now();
   int status = -1;
@@ -408,7 +411,8 @@ std::vector<os::CpuGrant> grants_for(int groups, double each, int homes, std::si
 
 TEST(CpuBudget, LeavesLinuxItsTwentiethThoughAllControllersJustKeepUp) {
   for (int groups = 80; groups <= 130; ++groups) {
-    const auto shed = std::ranges::count(grants_for(groups, 0.01, 1, 1), 0, &os::CpuGrant::priority);
+    const auto shed =
+        std::ranges::count(grants_for(groups, 0.01, 1, 1), 0, &os::CpuGrant::priority);
     EXPECT_LT(groups - shed, 95);
     EXPECT_GE(groups - shed, std::min(groups, 89));
   }

@@ -223,17 +223,16 @@ class GatewayServer : public EventLoop {
     if (device_) device_->advance(now());
     api_.advance();
     const LocalTime wake = gateway_.advance(now());
-    while (const auto datagram = gateway_.transmit(now())) bytes_sent_ += port_.send(self_, *datagram);
+    while (const auto datagram = gateway_.transmit(now()))
+      bytes_sent_ += port_.send(self_, *datagram);
     api_.advance();
     return wake;
   }
 
   void record_totals() {
     totals_recorded_ = os::true_now();
-    const Entry entry{
-        totals_recorded_, self_,
-        TrafficTotals{
-            incarnation_, gateway_.traffic(), {.bytes_sent = bytes_sent_}}};
+    const Entry entry{totals_recorded_, self_,
+                      TrafficTotals{incarnation_, gateway_.traffic(), {.bytes_sent = bytes_sent_}}};
     records_.push(Encoded<Entry>{entry}.bytes());
   }
 

@@ -91,8 +91,8 @@ void StallDetector::record(RecordBuffer& records, os::Core core, const Instances
                            const Hits& hits) {
   for (const auto [node, host] : parts) {
     for (const TimeSpan* stall : hits.stalls) {
-      records.add(
-          {stall->from, node, Fault{.kind = FaultKind::machine_stall, .until = stall->until}, host});
+      records.add({stall->from, node,
+                   Fault{.kind = FaultKind::machine_stall, .until = stall->until}, host});
     }
     for (const bool is_steal : {false, true}) {
       for (const Withholding* span : is_steal ? hits.steals : hits.pieces) {

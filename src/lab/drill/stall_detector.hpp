@@ -98,7 +98,8 @@ class StallDetector {
   static void watch(const std::stop_token& stop, Duration slot, WatchedCore& watched);
   void sample_steal(const std::stop_token& stop);
   std::optional<double> share_out_steal(const RunInfo& run);
-  static void record(RecordBuffer& records, os::Core core, const Instances& parts, const Hits& hits);
+  static void record(RecordBuffer& records, os::Core core, const Instances& parts,
+                     const Hits& hits);
 
   Duration slot_;
   std::map<os::Core, WatchedCore> cores_;

@@ -190,8 +190,10 @@ class HostedController {
   void place(CycleThread& thread) const {
     const CpuGrant grant = status_.grant.load(std::memory_order_relaxed);
     const LocalTime now = machine_now();
-    int priority = grant.priority == 0 || pressure_.is_short(now) ? grant.priority : controller_priority;
-    priority = std::min(priority, is_joining_ || pace_.is_behind() ? joiner_priority : controller_priority);
+    int priority =
+        grant.priority == 0 || pressure_.is_short(now) ? grant.priority : controller_priority;
+    priority = std::min(priority,
+                        is_joining_ || pace_.is_behind() ? joiner_priority : controller_priority);
     thread.place(priority, grant.must_roam != 0 || pace_.is_late(now));
   }
 
@@ -284,8 +286,9 @@ class HostedController {
     });
     if (!batch.empty()) save_thread_.save(batch);
     seal();
-    is_joining_ = is_joining_ && (controller_.is_catching_up() ||
-                                  controller_.clock().state(shell_.now()) != ClockState::synchronized);
+    is_joining_ =
+        is_joining_ && (controller_.is_catching_up() ||
+                        controller_.clock().state(shell_.now()) != ClockState::synchronized);
     Wake next{.at = machine_time(asked.at), .latest = machine_time(asked.latest)};
     if (FaultControls* controls = shell_.controls()) {
       follow_controls(*controls);
@@ -294,7 +297,8 @@ class HostedController {
     const TrueTime now = true_now();
     record_lateness(true_time(pace_.due()), began, now);
     pace_.finish_wake(next, machine_time(now));
-    status_.wakes.store(status_.wakes.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+    status_.wakes.store(status_.wakes.load(std::memory_order_relaxed) + 1,
+                        std::memory_order_relaxed);
   }
 
   void send(const Datagram& frame) {

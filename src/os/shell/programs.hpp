@@ -39,8 +39,8 @@ struct ControllerArgs {
   std::uint8_t disk_turn = 0;  // staggers saves: see assign_disk_turns
   std::uint32_t site_id = 0;
   MemoryWindow status;
-  MemoryWindow pressure;    // one HostPressure for all of a supervisor's controllers
-  std::vector<Core> cores;  // over which it roams while it is late
+  MemoryWindow pressure;         // one HostPressure for all of a supervisor's controllers
+  std::vector<Core> cores;       // over which it roams while it is late
   std::string laws_folder;       // as in a LaunchPlan
   std::vector<Hash> first_laws;  // of each of the units, if it has never run
 };

@@ -10,8 +10,9 @@
 namespace tidal {
 
 // It runs above the controllers, since it is needed most when they leave no time.
-ControllerWatch::ControllerWatch(std::vector<os::Core> own_cores, const std::vector<os::Core>& controller_cores,
- Duration cycle,                                 std::function<void(Instance)> kill)
+ControllerWatch::ControllerWatch(std::vector<os::Core> own_cores,
+                                 const std::vector<os::Core>& controller_cores, Duration cycle,
+                                 std::function<void(Instance)> kill)
     : controller_cores_(controller_cores.size()),
       kill_(std::move(kill)),
       rescue_(own_cores.front(), controller_cores, cycle),

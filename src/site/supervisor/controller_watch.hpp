@@ -31,7 +31,7 @@ class ControllerWatch {
 
   // The watch runs on `own_cores`, and calls `kill` on its own thread.
   ControllerWatch(std::vector<os::Core> own_cores, const std::vector<os::Core>& controller_cores,
- Duration cycle,                  std::function<void(Instance)> kill);
+                  Duration cycle, std::function<void(Instance)> kill);
 
   // Watches the controller from now on, across restarts. Call it again when the plan changes.
   void watch(const CpuUse& planned);

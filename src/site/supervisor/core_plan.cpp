@@ -123,7 +123,7 @@ void place_controllers(CorePlan& plan, const Schedule& schedule, std::vector<Ins
     return std::tuple{schedule.is_spare(each.host), schedule.units[each.node.unit].phase,
                       each.node.index, each};
   });
-  const std::size_t weight_of_a_run = getenv("RUN") ? atoi(getenv("RUN")) : 1;
+  constexpr std::size_t weight_of_a_run = 12;  // which takes most of a slot
   std::size_t run_weight = weight_of_a_run;
   Duration run_phase{};
   os::Core best = 0;
@@ -149,7 +149,8 @@ void place_controllers(CorePlan& plan, const Schedule& schedule, std::vector<Ins
   }
 }
 
-// Another supervisor may run controllers or stations on a gateway's machine, but then at its address.
+// Another supervisor may run controllers or stations on a gateway's machine, but then at its
+// address.
 bool is_only_for_gateways(const Schedule& schedule, const std::vector<Instance>& nodes) {
   std::set<std::uint32_t> real_time_ips;
   for (const UnitPlan& unit : schedule.units) {

@@ -1,6 +1,6 @@
 // Takes controllers off a core that does not run at all, as when a hypervisor has withheld it. The
-// kernel cannot tell such a core from an idle one, and a controller's timer stays there. Nor can the
-// controller leave by itself, as it does from a core that is only slow (os/cycle_thread.hpp).
+// kernel cannot tell such a core from an idle one, and a controller's timer stays there. Nor can
+// the controller leave by itself, as it does from a core that is only slow (os/cycle_thread.hpp).
 //
 // Twice a cycle this looks for controllers that have overslept since its last look. It takes their
 // core from those that they may use, and wakes them. They go home once they have been punctual for

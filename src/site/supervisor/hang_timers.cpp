@@ -24,8 +24,8 @@ ProcessActivity activity_of(pid_t process) {
   std::getline(std::ifstream{fmt::format("/proc/{}/stat", process)}, line);
   line.erase(0, line.rfind(')'));
   const bool needs_cpu = line.starts_with(") R");
-  ProcessActivity activity{needs_cpu || line.starts_with(") D"), os::cpu_time_of(process), needs_cpu,
-                           line.starts_with(") T")};
+  ProcessActivity activity{needs_cpu || line.starts_with(") D"), os::cpu_time_of(process),
+                           needs_cpu, line.starts_with(") T")};
   constexpr int fields_before_core = 37;  // beginning with the bracket
   std::istringstream fields{line};
   for (int skipped = 0; skipped < fields_before_core; ++skipped) fields >> line;

@@ -350,10 +350,10 @@ void publish_args(os::SharedArgs& shared_args, const ProcessSpec& spec, const La
   };
   std::vector<std::byte> bytes;
   if (const Instance self = spec.nodes.front(); self.node.is_replica()) {
-    os::pack(
-        os::ControllerArgs{node_args(self), spec.data_folder, spec.disk_turn, launch.site_id,
-                           resources_of(self).status, resources_of(self).pressure, resources_of(self).cores, launch.laws, first_laws_of(spec, launch)},
-        bytes);
+    os::pack(os::ControllerArgs{node_args(self), spec.data_folder, spec.disk_turn, launch.site_id,
+                                resources_of(self).status, resources_of(self).pressure,
+                                resources_of(self).cores, launch.laws, first_laws_of(spec, launch)},
+             bytes);
   } else if (self.node.is_gateway()) {
     Keyring keys;
     std::ranges::copy_if(

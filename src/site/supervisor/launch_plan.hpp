@@ -67,9 +67,9 @@ struct ProcessSpec {
   std::filesystem::path program;
   std::filesystem::path data_folder;
   std::uint8_t disk_turn = 0;
-  std::size_t first_count = 0;      // of a plant: see PlantArgs
-  std::uint32_t site_id = 0;        // of a gateway or a plant
-  std::vector<TurbineId> units{};   // in service, of all its nodes
+  std::size_t first_count = 0;     // of a plant: see PlantArgs
+  std::uint32_t site_id = 0;       // of a gateway or a plant
+  std::vector<TurbineId> units{};  // in service, of all its nodes
 
   [[nodiscard]] NodeId first() const { return nodes.front().node; }
 };
@@ -110,7 +110,7 @@ inline constexpr const char* released_folder_name = "released";
 struct NodeResources {
   os::MemoryWindow records;
   os::Core core = 0;
-  os::MemoryWindow status{};      // of a controller
+  os::MemoryWindow status{};  // of a controller
   os::MemoryWindow pressure{};
   std::vector<os::Core> cores{};  // over which it may roam
 };

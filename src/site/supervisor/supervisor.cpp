@@ -163,8 +163,8 @@ struct Supervisor::SupervisorState {
         ordinary_cores(pinned ? cores.housekeeping : os::allowed_cores()),
         recorder(launch.share.nodes(launch.schedule), launch.run, writer_name(launch.share),
                  launch.records_cap_bytes, ordinary_cores, if_unwritable(launch.share)),
-        watch(ordinary_cores, pinned ? cores.roaming : ordinary_cores, launch.schedule.config.timing.cycle,
-              [this](Instance hung) {
+        watch(ordinary_cores, pinned ? cores.roaming : ordinary_cores,
+              launch.schedule.config.timing.cycle, [this](Instance hung) {
                 if (const auto process = table.find(hung)) process->child->kill_as_hung();
               }) {
     if (launch.lab != nullptr) recorder.await_service();
@@ -207,8 +207,7 @@ struct Supervisor::SupervisorState {
       options.libraries = library_server_of(first.host).socket();
       rules.after_each_end = containment_of(spec, *slot.status);
     }
-    process->child.emplace(std::move(options), ordinary_cores, std::move(rules),
-                           start_limiter);
+    process->child.emplace(std::move(options), ordinary_cores, std::move(rules), start_limiter);
     table.insert(process);
     if (launch.lab == nullptr) return;
     if (const int number = launch.lab->controls(spec.nodes.front()).held_by) {
@@ -256,12 +255,13 @@ struct Supervisor::SupervisorState {
     const std::size_t units = launch.schedule.units[self.node.unit].group.size;
     const os::MemoryWindow records = recorder.add_ring(units);
     if (self.node.is_turbine()) return resources[key] = {records, cores.core_of.at(address)};
-    return resources[key] = {records, cores.core_of.at(address), watch.slot_of(self).window, ControllerWatch::pressure_window,
-                             cores.roaming};
+    return resources[key] = {records, cores.core_of.at(address), watch.slot_of(self).window,
+                             ControllerWatch::pressure_window, cores.roaming};
   }
 
   [[nodiscard]] CpuUse planned_use_of(const ProcessSpec& controller) const {
-    static_assert(os::controller_priority - os::lowest_controller_priority + 1 == precedence_levels);
+    static_assert(os::controller_priority - os::lowest_controller_priority + 1 ==
+                  precedence_levels);
     const Instance self = controller.nodes.front();
     return {self, controller.units.size(), cores.core_of.at(launch.schedule.address_of(self)),
             os::controller_priority - precedence_of(launch.schedule, self.node.unit)};

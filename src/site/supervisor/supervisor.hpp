@@ -61,7 +61,7 @@ class Supervisor {
 
   // These are empty without the right to real-time priority, because nothing is pinned then.
   [[nodiscard]] std::optional<os::Core> core_of(Instance node) const;  // its home
-  [[nodiscard]] std::vector<os::Core> roaming_cores() const;  // of controllers that are late
+  [[nodiscard]] std::vector<os::Core> roaming_cores() const;       // of controllers that are late
   [[nodiscard]] std::vector<os::Core> housekeeping_cores() const;  // for everything else
 
   // When the last of the initial turbines accepted its first command, or started in a latched stop.

@@ -167,7 +167,8 @@ TEST_F(Namespaces, PromisesHoldWhileNftablesCutsOneHostAfterAnother) {
     cut_under_load(records);
     std::this_thread::sleep_for(100ms);
     for (RunningTidal& share : running_) EXPECT_EQ(share.end_with(SIGTERM), 0);
-    info_.steal_percent = stall_detector.finish(records, info_, GroupTable{schedule_}, std::nullopt).steal_percent;
+    info_.steal_percent =
+        stall_detector.finish(records, info_, GroupTable{schedule_}, std::nullopt).steal_percent;
   }
   write_run_info(out_, info_);
 

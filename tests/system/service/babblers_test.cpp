@@ -1,5 +1,6 @@
-// A controller that abuses its host, and junk at a port, must cost no other turbine anything. One of
-// the three hosts is dead, so that every turbine depends on its replica on the host that is abused.
+// A controller that abuses its host, and junk at a port, must cost no other turbine anything. One
+// of the three hosts is dead, so that every turbine depends on its replica on the host that is
+// abused.
 #include <gmock/gmock.h>
 
 #include <csignal>
