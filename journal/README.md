@@ -72,6 +72,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [slow-cores](slow-cores.md): one bad core failed 55 replicas, and three ways to get them off it
 - [busy-or-stalled](busy-or-stalled.md): lanes that leave a core that is only busy, how finished wakes tell the two apart, and why a half-idle machine had a full core
 - [drills-under-steal](drills-under-steal.md): drills that "did not start", and lanes that stayed on a stolen core
+- [direct-sockets](direct-sockets.md): controllers without lanes: why they stay pinned until they are late, and how a host sheds
 - [communication-controller](communication-controller.md): lanes, mailboxes and envelopes, and what they cost
 - [scale](scale.md): the price of a wake, batches, frames as differences, and shared addresses
 - [cpu](cpu.md): where the controllers' CPU goes, what lowered it, and how many turbines a machine carries
