@@ -10,6 +10,6 @@
 
 **Fix:** The live incarnation is the one that has echoed the node's latest frame, which no recording can do. It is never forgotten, and all others together pass one frame in 2 ms. While the other network serves, a flooded one is read a fifth as fast. Under floods of two million a second, with a host dead, the lane was then 20 to 24% busy, and three floods cost no cycle. Before, six had cost ten in all, so that case hardly showed on this machine.
 
-**Test:** `ReplayedFrames.OfFiveIncarnationsFillNoInboxAndHoldUpNoLiveFrame`, `ReplayedFrames.DoNotKeepOutASenderThatHasYetToHearTheReceiver` and `TwoNetworks.AFloodOnOneIsReadMoreSlowlyWhileTheOtherServes`.
+**Test:** `RecordedFrames.OfFiveIncarnationsAreNeverDeliveredAndHoldUpNoLiveFrame`, `RecordedFrames.DoNotKeepOutASenderThatHasJustStarted` and `TwoNetworks.AFloodOnOneIsReadMoreSlowlyWhileTheOtherServes`.
 
 **Cost:** A peer that only the flooded network reaches loses frames from 40,000 datagrams a second on.

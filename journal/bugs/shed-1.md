@@ -10,6 +10,6 @@
 
 **Fix:** A host's lanes tell each other the best turbine that each has left waiting, and none wakes a batch while a better one waits on its core. The lowest 120 then missed nothing ([stalls-and-shedding](../stalls-and-shedding.md)).
 
-**Test:** `LanesOnOneCore.ShedTheHighestTurbinesOfAllOfThem` and `ALane.WakesNoReplicaWhileALowerTurbineWaitsOnItsCoreButNotForEver`.
+**Test:** `HostsThatAreTooSmall.ShedTheHighestTurbinesOfGroupsOfOne` and `HostsThatAreTooSmall.ShedWholeGroupsFromTheHighest`.
 
 **Cost:** On a full core, lanes that give way still take a turn between batches.

@@ -10,6 +10,6 @@
 
 **Fix:** A port learns the smallest MTU that the kernel knows for its paths, and packs to that. A single frame that is longer, such as a report, is still fragmented. So the package also has the kernel keep orphans for 1 s and not 30, in up to 64 MB, and `tidal doctor` checks that. At 576 the case then missed no cycle and no report.
 
-**Test:** `ALinkLayer.PacksNoMoreThanANarrowPathCarriesButStillSendsALongerFrame`, and `test_fragments_that_one_loses_do_not_keep_out_those_of_the_other` in tests/system/networks_test.py.
+**Test:** `test_fragments_that_one_loses_do_not_keep_out_those_of_the_other` in tests/system/networks_test.py.
 
 **Cost:** One narrow path shortens all of a port's envelopes, until its process restarts. The two settings apply to the whole machine.

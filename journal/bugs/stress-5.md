@@ -10,6 +10,6 @@
 
 **Fix:** A lane counts the frames that wait from each turbine. A replica with over two is behind, and is woken only when no other is due. The lowest such turbine keeps its turn, once a cycle ([stalls-and-shedding](../stalls-and-shedding.md)). The case then missed no cycle, where it had missed 56 to 197 at each return.
 
-**Test:** `ALaneWithReplicasAway.LetsThemCatchUpWithoutDelayingTheOthers` and `ALaneWithReplicasAway.BringsLowTurbinesBackThoughItIsFull`.
+**Test:** `SharedCores.LetPausedControllersCatchUpWithoutDelayingTheOthers` and `HostsThatAreTooSmall.StillBringBackALowGroupThatWasPaused`.
 
 **Cost:** A replica that is behind catches up more slowly on a busy core.

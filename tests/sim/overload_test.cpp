@@ -10,6 +10,19 @@ namespace {
 
 Scenario overload() { return load_scenario(TIDAL_SOURCE_DIR "/scenarios/overload.toml"); }
 
+// For each turbine, how many commands it accepted in the run's last second.
+std::vector<std::int64_t> last_commands(const Run& run) {
+  std::vector<std::int64_t> counts;
+  const TrueTime end = run.report.run.judged_until.value();
+  for (const UnitEvidence& unit : run.evidence.units) {
+    counts.push_back(std::ranges::count_if(unit.commands, [&](const Recorded<CommandRecord>& each) {
+      return each.at > end - 1s && each.at <= end && each.verdict == Verdict::accepted &&
+             each.kind == CommandKind::control;
+    }));
+  }
+  return counts;
+}
+
 TEST(Overload, TheArrayIsCalmOnTwoThirdsOfItsCoresWithoutThePause) {
   Scenario scenario = overload();
   scenario.events.clear();
@@ -46,6 +59,21 @@ TEST(SharedCores, LoseNoCycleToAHostsReturnIfItsAbsenceCostNone) {
   EXPECT_EQ(run.report.figures.missed, 0);
 }
 
+// Another host is dead, so every other unit needs each of this host's votes in time.
+TEST(SharedCores, LetPausedControllersCatchUpWithoutDelayingTheOthers) {
+  std::string events = R"({at_s = 0.1, do = "kill", target = "host:0"})";
+  for (int unit = 0; unit < 150; unit += 3) {
+    events +=
+        fmt::format(R"(, {{at_s = 0.5, do = "pause", target = "leader:{}", for_ms = 1000}})", unit);
+  }
+  Scenario scenario =
+      scenario_with(events, {.turbines = 150, .duration_s = 2, .setpoints_per_s = 0});
+  scenario.cores.count = 3;
+  const auto commands = last_commands(play(scenario));
+  for (std::size_t unit = 0; unit < commands.size(); ++unit)
+    EXPECT_TRUE(unit % 3 == 0 || commands[unit] >= 100) << unit << ": " << commands[unit];
+}
+
 TEST(SharedCores, LeaveNoFigureWithoutASampleAtZero) {
   const nlohmann::json report = report_json(
       play(parse_scenario("duration_s = 0.3\narray = { turbines = 1, hosts = 3 }", "idle")).report);
@@ -71,19 +99,6 @@ Run on_halved_cores(TurbineId groups, TurbineId group_size, int for_ms,
                     .send = 1us,
                     .replica = per_group / group_size};
   return play(scenario);
-}
-
-// For each turbine, how many commands it accepted in the run's last second.
-std::vector<std::int64_t> last_commands(const Run& run) {
-  std::vector<std::int64_t> counts;
-  const TrueTime end = run.report.run.judged_until.value();
-  for (const UnitEvidence& unit : run.evidence.units) {
-    counts.push_back(std::ranges::count_if(unit.commands, [&](const Recorded<CommandRecord>& each) {
-      return each.at > end - 1s && each.at <= end && each.verdict == Verdict::accepted &&
-             each.kind == CommandKind::control;
-    }));
-  }
-  return counts;
 }
 
 TEST(HostsThatAreTooSmall, ShedWholeGroupsFromTheHighest) {
