@@ -150,7 +150,10 @@ injected fault, usually of `scenarios/calm.toml`.
 - [export-without-guesses](export-without-guesses.md): turbines that are born stopped, and shares after old disks
 - [doubt-and-deadlines](doubt-and-deadlines.md): a lower export limit in spite of doubt, and one deadline for each order
 - [routes-and-typed-text](routes-and-typed-text.md): proxies, name servers, and text as people type it
+- [changes-in-formats-12-and-13](changes-in-formats-12-and-13.md): every change of those two releases
 - [migration](migration.md): opening what earlier releases stored
+- [regrouping](regrouping.md): giving an existing site groups, and the default size of a group
+- [sizing-hosts](sizing-hosts.md): the cores, memory and link rates that the plan asks for
 - [one-harness](one-harness.md): where each outside check now lives, and [its runs](promise-check-runs.md)
 - [tests-under-steal](tests-under-steal.md): which tests fail when the machine withholds CPU, and why
 - [where-the-time-goes](where-the-time-goes.md): the cycle and the cores of 1,000 turbines with a host dead, beside the least that they could need
@@ -160,6 +163,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [operator-slips](operator-slips.md): double taps, and other slips in the console
 - [law-host](law-host.md): running a DISCON library in a confined process
 - [libraries-in-service](libraries-in-service.md): installing a library, starting it beside the cycle, and what it costs
+- [one-host-for-a-group](one-host-for-a-group.md): a group's turbines in one process of a library, and how each still fails alone
 - [libraries-in-the-lab](libraries-in-the-lab.md): simulating and replaying a library, how well ROSCO controls, and two holes in the limiter
 - [reckoned-speed](reckoned-speed.md): a second opinion on the rotor's speed
 - [imperfect-devices](imperfect-devices.md): a pitch with another zero, and a slow speed

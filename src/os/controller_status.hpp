@@ -7,13 +7,14 @@
 #include <cstddef>
 #include <span>
 
+#include "core/base/time.hpp"
 #include "core/wire/link_health.hpp"
 
 namespace tidal::os {
 
 // What the supervisor allows a controller, given the load of the whole machine.
 struct alignas(4) CpuGrant {
-  std::uint8_t priority = 0;  // zero for one that is shed, and runs as an ordinary thread
+  std::uint8_t priority = 0;   // zero for one that is shed, and runs as an ordinary thread
   std::uint8_t must_roam = 0;  // not zero if its home core is full
   CpuLoad load;
 };
@@ -23,7 +24,10 @@ struct alignas(4096) ControllerStatus {
     return *reinterpret_cast<ControllerStatus*>(memory.data());
   }
 
-  std::atomic<std::uint64_t> wakes;  // written by the controller
+  // Written by the controller.
+  std::atomic<std::uint64_t> wakes;
+  std::atomic<TrueTime> sleeps_until;  // zero while it is awake
+
   std::atomic<CpuGrant> grant;
 
   // The controller writes the first while it uses a replica. If it then crashes or hangs, the

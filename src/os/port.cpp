@@ -40,9 +40,7 @@ void require_free(const PortAddress& address) {
 
 Port::Port(const PortAddress& address, std::size_t most_nodes, const LabMemory* lab,
            std::size_t most_delayed)
-    : host_(address.host),
-      wake_share_(wake_share_of(most_nodes)),
-      lab_(lab) {
+    : host_(address.host), wake_share_(wake_share_of(most_nodes)), lab_(lab) {
   const auto listen_on = [&](Address each) {
     networks_.push_back(
         {UdpSocket{each, address.second_ip != 0 ? IfMissing::await : IfMissing::refuse},
@@ -52,6 +50,17 @@ Port::Port(const PortAddress& address, std::size_t most_nodes, const LabMemory* 
   if (address.second_ip != 0) listen_on({address.second_ip, this->address().port});
   const auto is_bound = [](const NetworkSocket& each) { return each.socket.is_bound(); };
   if (std::ranges::none_of(networks_, is_bound)) require_free(address);
+}
+
+void Port::add_to(WorkingSet& pages, const Inboxes& inboxes) const {
+  constexpr std::size_t usually_filled = 2 * 4096;
+  pages.add(this);
+  pages.add(networks_.data());
+  for (std::size_t network = 0; network < networks_.size(); ++network) {
+    pages.add(networks_[network].delayed.get());
+    pages.add_range(reinterpret_cast<std::uintptr_t>(&inboxes.at(network)), usually_filled);
+  }
+  if (lab_ != nullptr) lab_->add_to(pages);
 }
 
 void Port::filter_junk() const {

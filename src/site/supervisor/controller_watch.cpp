@@ -10,10 +10,12 @@
 namespace tidal {
 
 // It runs above the controllers, since it is needed most when they leave no time.
-ControllerWatch::ControllerWatch(std::vector<os::Core> own_cores, std::size_t controller_cores,
+ControllerWatch::ControllerWatch(std::vector<os::Core> own_cores,
+                                 const std::vector<os::Core>& controller_cores, Duration cycle,
                                  std::function<void(Instance)> kill)
-    : controller_cores_(controller_cores),
+    : controller_cores_(controller_cores.size()),
       kill_(std::move(kill)),
+      rescue_(own_cores.front(), controller_cores, cycle),
       thread_([this, on = std::move(own_cores)](const std::stop_token& stop) {
         os::pin_to(on);
         os::raise_to_real_time(os::watch_priority);
@@ -28,18 +30,19 @@ void ControllerWatch::watch(const CpuUse& planned) {
   const std::scoped_lock lock{mutex_};
   if (!controllers_.contains(planned.controller)) {
     constexpr std::size_t bytes = sizeof(os::ControllerStatus);
-    const os::MemoryWindow window{mappings_.size() * bytes, bytes};
+    const os::MemoryWindow window{pressure_window.bytes + mappings_.size() * bytes, bytes};
     os::reserve_memory(memory_, window.offset + bytes);
     const os::Mapping& mapping = mappings_.emplace_back(descriptor(), window);
-    Slot& slot = controllers_[planned.controller].slot;
+    WatchSlot& slot = controllers_[planned.controller].slot;
     slot.window = window;
     slot.status = &os::ControllerStatus::in(mapping.bytes());
     slot.status->grant = {static_cast<std::uint8_t>(planned.priority)};
+    rescue_.watch(*slot.status, slot.process);
   }
   controllers_.at(planned.controller).use = planned;
 }
 
-ControllerWatch::Slot& ControllerWatch::slot_of(Instance controller) {
+ControllerWatch::WatchSlot& ControllerWatch::slot_of(Instance controller) {
   const std::scoped_lock lock{mutex_};
   return controllers_.at(controller).slot;
 }
