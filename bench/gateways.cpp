@@ -31,17 +31,16 @@ class StandInReplicas {
  public:
   StandInReplicas(const Schedule& schedule, const Keyring& keyring)
       : schedule_(schedule), units_(schedule.config.turbines) {
-    for (TurbineId turbine = 0; turbine < schedule.config.turbines; ++turbine) {
+    for (const Group& group : schedule.groups()) {
       for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-        const Instance self = schedule.planned({turbine, index});
+        const Instance self = schedule.planned({group.first, index});
         const auto address = os::PortAddress::of(self, schedule);
         const std::vector<Peer> peers = peers_of(self, schedule, keyring);
         StandInLane& lane = lanes_.try_emplace(address.first, address).first->second;
         lane.port.links().relink(self.node, peers);
         const LinksStart start{self.node, Incarnation{1}, schedule.timing_fingerprint,
                                schedule.config.timing.cycle};
-        lane.replicas.try_emplace(
-            self.node, StandIn{{start, peers}, {self.node, turbine, start.incarnation, peers}});
+        lane.replicas.try_emplace(self.node, start, peers, group);
       }
     }
     thread_ = std::jthread{std::bind_front(&StandInReplicas::run, this)};
@@ -54,10 +53,21 @@ class StandInReplicas {
   }
 
  private:
-  struct StandIn {
-    NodeLinks node;
+  struct StandInReplica {
     UnitLinks links;
     std::vector<std::pair<NodeId, RequestId>> unanswered;  // with the gateway that asked
+  };
+
+  // For one controller.
+  struct StandIn {
+    StandIn(const LinksStart& start, std::span<const Peer> peers, const Group& group)
+        : node(start, peers) {
+      for (const TurbineId unit : group.units())
+        members.push_back({{{unit, start.self.index}, unit, start.incarnation, peers}});
+    }
+
+    NodeLinks node;
+    std::vector<StandInReplica> members;
   };
 
   struct StandInLane {
@@ -91,14 +101,16 @@ class StandInReplicas {
     }
   }
 
-  void receive(StandIn& replica, const UnpackedFrame& frame, TrueTime at) {
-    if (replica.node.open(frame.bytes, os::machine_time(at)) == nullptr) return;
-    while (Row* row = replica.node.next_row()) {
-      if (replica.links.admit(*row, os::machine_time(at), replica.node)) agree(replica, *row, at);
+  void receive(StandIn& controller, const UnpackedFrame& frame, TrueTime at) {
+    NodeLinks& node = controller.node;
+    if (node.open(frame.bytes, os::machine_time(at)) == nullptr) return;
+    while (Row* row = node.next_row()) {
+      StandInReplica& replica = controller.members.at(row->unit - frame.to.unit);
+      if (replica.links.admit(*row, os::machine_time(at), node)) agree(replica, *row, at);
     }
   }
 
-  void agree(StandIn& replica, const Row& row, TrueTime at) {
+  void agree(StandInReplica& replica, const Row& row, TrueTime at) {
     const auto* request = std::get_if<Request>(&row.delivery.message);
     if (request == nullptr) return;
     replica.unanswered.emplace_back(row.delivery.from, request->id);
@@ -114,18 +126,29 @@ class StandInReplicas {
     newest.setpoints = with({newest.setpoints}, request->change).setpoints;
   }
 
-  void speak(NodeId self, StandIn& replica, os::Port& port) {
+  // As in a real controller, a group's replicas all report in the same cycle.
+  void speak(NodeId self, StandIn& controller, os::Port& port) {
     const TrueTime now = os::true_now();
+    const std::int64_t turn = (cycle_ - Cycle{}) + std::int64_t{3} * self.index +
+                              self.unit / std::ssize(controller.members);
+    for (StandInReplica& replica : controller.members)
+      post_rows(replica, controller.node, turn % limits::report_period_cycles == 0);
+    while (const auto frame = controller.node.transmit(os::machine_time(now))) {
+      port.put(self, *frame, now);
+    }
+  }
+
+  void post_rows(StandInReplica& replica, NodeLinks& node, bool is_report_due) {
+    const TurbineId turbine = replica.links.unit();
     const auto send = [&](NodeId to, const Message& message) {
-      replica.node.post(std::array{replica.links.node_of(to)}, self.unit, replica.links.head(),
-                        message);
+      node.post(std::array{replica.links.node_of(to)}, turbine, replica.links.head(), message);
     };
     const auto send_to_gateways = [&](const Message& message) {
       for (std::size_t index = 0; index < schedule_.gateways.size(); ++index) {
         send(NodeId::gateway(static_cast<std::uint16_t>(index)), message);
       }
     };
-    const StandInUnit& unit = units_[self.unit];
+    const StandInUnit& unit = units_[turbine];
     std::erase_if(replica.unanswered, [&](const std::pair<NodeId, RequestId>& asked) {
       Answer answer = unit.answers.at(asked.second);
       if (cycle_ < answer.start + cycles_to_save) return false;
@@ -134,14 +157,11 @@ class StandInReplicas {
       send(asked.first, answer);
       return true;
     });
-    const std::int64_t turn = (cycle_ - Cycle{}) + self.unit + std::int64_t{3} * self.index;
-    if (turn % limits::report_period_cycles == 0) send_to_gateways(report_of(unit));
-    while (const auto frame = replica.node.transmit(os::machine_time(now))) {
-      port.put(self, *frame, now);
-    }
+    if (is_report_due) send_to_gateways(report_of(turbine));
   }
 
-  [[nodiscard]] Report report_of(const StandInUnit& unit) const {
+  [[nodiscard]] Report report_of(TurbineId turbine) const {
+    const StandInUnit& unit = units_[turbine];
     Report report{.cycle = cycle_,
                   .role = Role::following,
                   .synchronized = true,
@@ -152,7 +172,11 @@ class StandInReplicas {
                   .newest = unit.newest,
                   .restarts = 0,
                   .is_seal_saved = true};
-    report.sample.sensors.power_w = 400'000 + static_cast<std::int32_t>(cycle_.value % 1'000);
+    const auto noise = static_cast<std::int32_t>((cycle_.value + turbine) * 7'919 % 1'000);
+    report.sample.sensors = {.flow_mm_s = 2'000 + noise,
+                             .rotor_speed_urad_s = 1'200'000 + noise,
+                             .pitch_mdeg = noise,
+                             .power_w = 400'000 + noise};
     report.sample.feedback.accepted_cycle = report.decided;
     report.actuation.mode = Mode::generating;
     report.configuration.format = newest_format;
