@@ -247,7 +247,6 @@ TEST_F(TheApi, UpdatesTheTotalsWithALineOfTheStatusAndLeavesAReadersCopyAlone) {
   Json afresh = get("/api/v1/summary");
   afresh["cycle"] = after["summary"]["cycle"];  // each call takes a cycle
   EXPECT_EQ(after["summary"], afresh);
-  EXPECT_EQ(after["turbines"][0], before["turbines"][0]);
   EXPECT_EQ(Json::parse(*being_sent), before);
 }
 

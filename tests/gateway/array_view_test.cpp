@@ -205,9 +205,10 @@ TEST_F(TheView, ShowsClientsStopsAndBlockedColdStarts) {
   for_unit(0, [&](Replica& one) { one.report.sample.feedback.latch = latch; });
   run(100ms);
   EXPECT_EQ(view(0).condition, Condition::stopped);
-  EXPECT_THAT(latches_from(*ArrayStatus{gateway.view()}.json(now)),
+  EXPECT_THAT(latches_from(joined(ArrayStatus{gateway.view()}.json(now))),
               testing::ElementsAre(latch, Latch{}));
-  EXPECT_THAT(array_page(*ArrayStatus{gateway.view()}.json(now)), HasSubstr("stop of cycle 1010"));
+  EXPECT_THAT(array_page(joined(ArrayStatus{gateway.view()}.json(now))),
+              HasSubstr("stop of cycle 1010"));
 
   for_unit(0, [&](Replica& one) {
     one.decides = false;

@@ -408,6 +408,32 @@ TEST(EnergyLogFile, IsSyncedAfterATurbinesFirstReadingUntilThatSucceeds) {
   EXPECT_NO_THROW(record(1, 4s));
 }
 
+TEST_F(EnergyOnDisk, ALargeFarmWritesGrowthInTurnsAndLosesNoneOfIt) {
+  constexpr TurbineId turbines = 2'000;
+  const auto made_j_in_all = [&] {
+    std::int64_t sum_j = 0;
+    for (const EnergyRow& row : own.rows(one_day, midnight, midnight + one_day))
+      sum_j += row.totals.energy_j;
+    return sum_j;
+  };
+  // The turbines all restart in the eighth second, which ends their spans.
+  std::int64_t counted_j = 0;
+  for (int second = 0; second <= 20; ++second) {
+    const Duration time = 4h + 1s * second;
+    if (second == 8) restart_turbine(time);
+    if (second != 0 && second != 8) counted_j += 400'000L * turbines;
+    ReadingsByTurbine readings;
+    for (TurbineId id = 0; id < turbines; ++id)
+      readings[id] = {in_run(run, start_j, reading_at(time, 1 + made_j(time)))};
+    own.record(readings, midnight + 4h);
+  }
+  counted_j += 400'000L * turbines;  // the meter's rise between the two runs
+  EXPECT_LT(made_j_in_all(), counted_j);
+  EXPECT_GE(made_j_in_all(), counted_j - 4 * 400'000L * turbines);
+  own.write_deferred();
+  EXPECT_EQ(made_j_in_all(), counted_j);
+}
+
 TEST_F(EnergyOnDisk, WhatIsSyncedAfterAFailedSyncSurvivesAReboot) {
   const ForgetfulDisk disk;
   create_directory(folder / "live");

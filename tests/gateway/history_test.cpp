@@ -33,7 +33,7 @@ class TheHistory : public testing::Test {
     }
   }
 
-  [[nodiscard]] std::map<TurbineId, UnitCount> heard() const {
+  [[nodiscard]] decltype(HistoryBatch::units_heard) heard() const {
     return {{40, {now.cycle, last_cold_start}}};
   }
 

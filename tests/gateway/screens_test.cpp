@@ -60,7 +60,9 @@ class EveryScreen : public testing::Test, protected ScriptedArray {
   [[nodiscard]] Snapshot snapshot() const {
     return take_snapshot(gateway.view(), schedule, now, {});
   }
-  [[nodiscard]] Json status() const { return Json::parse(*ArrayStatus{gateway.view()}.json(now)); }
+  [[nodiscard]] Json status() const {
+    return Json::parse(joined(ArrayStatus{gateway.view()}.json(now)));
+  }
   [[nodiscard]] Json frame() const { return Json::parse(frame_json(snapshot(), "null")); }
   [[nodiscard]] Json cluster() const {
     return Json::parse(ClusterView{schedule}.json(snapshot(), {}));

@@ -396,6 +396,55 @@ TEST(AStream, OutlastsAFloodOfIdleConnections) {
     EXPECT_NO_THROW(StreamingServer::read_through(watcher, "data: 1"));
 }
 
+TEST(AStream, WhoseReaderIsStuckInALongFrameIsEvictedLikeAnyOther) {
+  StreamingServer gateway{{.timeout = 1h, .connections = 1}};
+  tcp::socket stuck = gateway.monitoring();
+  const std::string bulk(50'000'000, 'x');
+  gateway.publish(bulk);
+  StreamingServer::read_through(stuck, "data: x");
+  tcp::socket next = gateway.monitoring();
+  std::string rest;
+  boost::system::error_code ended;
+  asio::read(stuck, asio::dynamic_buffer(rest), ended);
+  EXPECT_LT(rest.size(), bulk.size() / 2);
+}
+
+TEST(ALongBody, ArrivesWholeWhileTheLoopIsBusyAndItsConnectionServesOn) {
+  const ScratchFolder site;
+  issue_certificate(site.path(), {"127.0.0.1"}, site.path());
+  TextPieces pieces;
+  for (char letter = 'a'; letter <= 'z'; ++letter)
+    pieces.push_back(std::make_shared<const std::string>(700'001, letter));
+  const std::string body = joined(pieces);
+  asio::io_context io;
+  const auto serve = [&](const HttpRequest&, const Respond& respond) {
+    respond(json_response_of(pieces));
+  };
+  const HttpServer server{io, "127.0.0.1", 0, serve, {.timeout = 1h}, site / "gateway.pem"};
+  asio::ssl::context tls{asio::ssl::context::tlsv13_client};
+  asio::io_context unused;
+  asio::ssl::stream<tcp::socket> client{unused, tls};
+  client.next_layer().connect({asio::ip::address_v4::loopback(), server.port()});
+  const std::jthread serving{[&] { io.run(); }};
+  client.handshake(asio::ssl::stream_base::client);
+  for (int call = 0; call < 2; ++call) {
+    std::string text;
+    asio::write(client, asio::buffer(std::string_view{"GET / HTTP/1.1\r\n\r\n"}));
+    const std::size_t head = asio::read_until(client, asio::dynamic_buffer(text), "\r\n\r\n");
+    EXPECT_THAT(text.substr(0, head), HasSubstr(fmt::format("Content-Length: {}", body.size())));
+
+    std::promise<void> has_read;
+    asio::post(io, [read = has_read.get_future()] {
+      EXPECT_EQ(read.wait_for(15s), std::future_status::ready);
+    });
+    asio::read(client, asio::dynamic_buffer(text),
+               asio::transfer_exactly(head + body.size() - text.size()));
+    has_read.set_value();
+    EXPECT_TRUE(text.substr(head) == body);
+  }
+  io.stop();
+}
+
 TEST(Tls, ARequestThatWaitedForItsHandshakeIsAsOldAsItsConnectionAndTheNextIsNot) {
   const ScratchFolder site;
   issue_certificate(site.path(), {"127.0.0.1"}, site.path());

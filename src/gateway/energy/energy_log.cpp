@@ -19,6 +19,17 @@ constexpr std::size_t changes_at_once = 2'000;
 // Each correction leaves one clock fewer. The bound is for dates that no clock could have given.
 constexpr int most_corrections = 16;
 
+// Writing a span takes 25 microseconds. A crash loses the deferred part of one, which becomes a gap
+// unless another gateway saw that time.
+constexpr std::size_t spans_in_a_turn = 400;
+constexpr std::size_t most_turns = 10;
+constexpr std::size_t turbines_side_by_side = 50;  // whose rows share pages, and so a turn
+
+bool is_longer_version(const EnergySpan& span, const EnergySpan& before) {
+  return span.run.id == before.run.id && span.from.cycle == before.from.cycle &&
+         span.from.at == before.from.at && before.cycles() > 0 && span.cycles() > before.cycles();
+}
+
 }  // namespace
 
 EnergyTables& EnergyLog::open() {
@@ -28,6 +39,7 @@ EnergyTables& EnergyLog::open() {
   EnergyTables tables{file_};
   convert_old_readings(tables);
   makers_.clear();
+  open_spans_.clear();
   put_last_.clear();
   gaps_.clear();
   synced_turbines_ = 0;
@@ -49,6 +61,7 @@ void EnergyLog::change(const std::function<void()>& work) try {
   open().change(work);
 } catch (const DiskError& error) {
   put_last_.clear();
+  open_spans_.clear();                     // a span that still grows is given whole again
   if (error.is_damage()) tables_.reset();  // the next opening renames it
   throw;
 }
@@ -72,19 +85,48 @@ AccountingRules EnergyLog::rules_for(TurbineId turbine) const {
 
 void EnergyLog::record(const ReadingsByTurbine& readings, UtcTime now) {
   const UtcTime today = start_of_period(now, one_day);
+  const std::size_t turns =
+      std::clamp<std::size_t>(makers_.size() / spans_in_a_turn, 1, most_turns);
+  ++turn_;
   change([&] {
     for (const auto& [turbine, added] : readings) {
       SpanMaker& maker = makers_.try_emplace(turbine, turbine, rules_for(turbine)).first->second;
-      for (EnergySpan& span : maker.take(added)) {
-        if (!span.run.is_unchecked()) span.run.rank = rank_of_own(span);
-        add(span, /*is_own=*/true);
-      }
+      record(turbine, maker.take(added));
+    }
+    for (auto& [turbine, open] : open_spans_) {
+      if (turbine / turbines_side_by_side % turns == turn_ % turns) write(open);
     }
     correct_dates();
     if (today != pruned_on_) prune(now);
   });
   pruned_on_ = today;
   sync_first_readings();
+}
+
+// Only growth is deferred. A span that begins or ends is written at once.
+void EnergyLog::record(TurbineId turbine, const std::vector<EnergySpan>& spans) {
+  OpenSpan& open = open_spans_[turbine];
+  for (const EnergySpan& span : spans) {
+    const bool has_grown = is_longer_version(span, open.span);
+    if (!has_grown) write(open);
+    open = {span, true};
+    if (!has_grown) write(open);
+  }
+}
+
+void EnergyLog::write(OpenSpan& open) {
+  if (!std::exchange(open.is_deferred, false)) return;
+  if (!open.span.run.is_unchecked()) open.span.run.rank = rank_of_own(open.span);
+  add(open.span, /*is_own=*/true);
+}
+
+void EnergyLog::write_deferred() {
+  if (std::ranges::none_of(open_spans_, [](const auto& each) { return each.second.is_deferred; }))
+    return;
+  change([&] {
+    for (auto& [turbine, open] : open_spans_) write(open);
+    correct_dates();
+  });
 }
 
 // This includes those that were found in the file, which a crash may have left unsynced.

@@ -26,7 +26,10 @@ class EnergyLog {
   // From now on each turbine is judged by its own ratings, and not by those in the rules.
   void follow(const TurbineTypes& types);
 
+  // In a large farm, the spans that have only grown longer are written in turns, over up to ten
+  // calls. Call `write_deferred` before reading the log.
   void record(const ReadingsByTurbine& readings, UtcTime now);
+  void write_deferred();
 
   // Returns once all that was recorded or merged would survive a power cut. Any thread may call it.
   void sync() const;
@@ -68,9 +71,17 @@ class EnergyLog {
   ChangeMark mark_of(std::uint16_t gateway);
 
  private:
+  // The last span that a turbine's readings have made.
+  struct OpenSpan {
+    EnergySpan span;
+    bool is_deferred = false;  // the tables have only a shorter version of it
+  };
+
   EnergyTables& open();
   void change(const std::function<void()>& work);
   void sync_first_readings();
+  void record(TurbineId turbine, const std::vector<EnergySpan>& spans);
+  void write(OpenSpan& open);
   std::int64_t rank_of_own(const EnergySpan& span);
   void add(const EnergyRecords& records);
   void add(const EnergySpan& span, bool is_own);
@@ -87,6 +98,8 @@ class EnergyLog {
   std::optional<EnergyTables> tables_;
   std::atomic<std::shared_ptr<WriteAheadLog>> log_;  // of `tables_`
   std::map<TurbineId, SpanMaker> makers_;
+  std::map<TurbineId, OpenSpan> open_spans_;
+  std::size_t turn_ = 0;  // counts the calls of `record`
   // For every turbine that has covers. None until they are asked for, and after the covers change.
   std::map<TurbineId, std::optional<std::vector<EnergyGap>>> gaps_;
   std::map<TurbineId, MeterRun> put_last_;  // the run that is read, until others become known

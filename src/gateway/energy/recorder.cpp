@@ -44,9 +44,12 @@ void EnergyRecorder::advance() {
   const ClockReadings clocks{
       .local = now, .utc = utc_of(now), .cycle_length = array_.cycle_length()};
   readers_.resize(array_.turbines());
+  unwritten_.resize(array_.turbines());
   for (TurbineId id = 0; id < array_.turbines(); ++id) {
     const auto reading = readers_[id].read(array_.turbine(id, now), array_.types().of(id), clocks);
-    if (reading) unwritten_[id].push_back(*reading);
+    if (!reading) continue;
+    unwritten_[id].reserve(write_period / reading_period + 1);
+    unwritten_[id].push_back(*reading);
   }
   if (now >= write_due_) write();
 }
@@ -72,7 +75,11 @@ void EnergyRecorder::note_retirements() {
 
 void EnergyRecorder::write() {
   write_due_ = loop_.now() + write_period;
-  ReadingsByTurbine readings = std::exchange(unwritten_, {});
+  ReadingsByTurbine readings;
+  for (TurbineId id = 0; std::vector<EnergyReading> & each : unwritten_) {
+    if (!each.empty()) readings.emplace_hint(readings.end(), id, std::exchange(each, {}));
+    ++id;
+  }
   if (readings.empty() || worker_.backlog() >= most_jobs) return;
   worker_.run([this, readings = std::move(readings), now = utc()] { log_.record(readings, now); },
               [this] { is_failing_ = false; },

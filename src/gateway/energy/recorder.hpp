@@ -33,8 +33,12 @@ class EnergyRecorder {
   // Like Worker::run, for a job that takes the log. It finds every reading so far in there.
   void with_log(auto job, auto done, Worker::Failed failed) {
     write();
-    worker_.run([this, job = std::move(job)] { return job(log_); }, std::move(done),
-                std::move(failed));
+    worker_.run(
+        [this, job = std::move(job)] {
+          log_.write_deferred();
+          return job(log_);
+        },
+        std::move(done), std::move(failed));
   }
 
   // Calls `synced` once all that finished jobs have read would survive a power cut, or `failed` if
@@ -68,7 +72,7 @@ class EnergyRecorder {
   UtcTime agreed_utc_ = loop_.utc();
   std::vector<TurbineId> retired_ = array_.numbers().retired;  // that need no noting
   std::vector<EnergyReader> readers_;                          // by turbine
-  ReadingsByTurbine unwritten_;
+  std::vector<std::vector<EnergyReading>> unwritten_;          // likewise
   LocalTime reading_due_;
   LocalTime write_due_;
   bool is_failing_ = false;

@@ -56,15 +56,22 @@ void ConnectionLimiter::Registration::touch(const std::string& name) {
   owner_ = {name.empty() ? address_ : "", name};
   auto& sockets = (*by_owner_)[owner_];
   turn_ = sockets.empty() ? 1 : sockets.rbegin()->first + 1;
-  sockets.emplace(turn_, &socket_);
+  sockets.emplace(turn_, this);
 }
 
 void ConnectionLimiter::Registration::leave() {
   const auto owned = by_owner_->find(owner_);
   if (owned == by_owner_->end()) return;
   const auto found = owned->second.find(turn_);
-  if (found != owned->second.end() && found->second == &socket_) owned->second.erase(found);
+  if (found != owned->second.end() && found->second == this) owned->second.erase(found);
   if (owned->second.empty()) by_owner_->erase(owned);
+}
+
+void ConnectionLimiter::Registration::evict() {
+  is_evicted_ = true;
+  boost::system::error_code ignored;
+  socket_.close(ignored);
+  if (close_elsewhere_) close_elsewhere_();
 }
 
 asio::awaitable<void> ConnectionLimiter::accept(
@@ -98,8 +105,7 @@ void ConnectionLimiter::make_room(std::size_t most) {
     const bool is_due = owned.first.is_anonymous() == (anonymous > reserved_for_anonymous);
     return std::pair{is_due, owned.second.size()};
   });
-  boost::system::error_code ignored;
-  victim->second.extract(victim->second.begin()).mapped()->close(ignored);
+  victim->second.extract(victim->second.begin()).mapped()->evict();
   if (victim->second.empty()) by_owner_->erase(victim);
 }
 

@@ -36,8 +36,12 @@ class ConnectionLimiter {
     friend auto operator<=>(const ConnectionOwner&, const ConnectionOwner&) = default;
   };
 
-  // Sockets, least recently used first.
-  using ByOwner = std::map<ConnectionOwner, std::map<std::uint64_t, Socket*>>;
+ public:
+  class Registration;
+
+ private:
+  // Each owner's connections, least recently used first.
+  using ByOwner = std::map<ConnectionOwner, std::map<std::uint64_t, Registration*>>;
 
  public:
   class Registration {
@@ -50,10 +54,17 @@ class ConnectionLimiter {
     // The connection has been used; by `name`, unless that is empty.
     void touch(const std::string& name);
 
+    // While another thread has the socket, `close` must tell that thread to close it.
+    void on_eviction(std::function<void()> close) { close_elsewhere_ = std::move(close); }
+    [[nodiscard]] bool is_evicted() const { return is_evicted_; }
+
     [[nodiscard]] const std::string& address() const { return address_; }
 
    private:
+    friend ConnectionLimiter;
+
     void leave();
+    void evict();
 
     // Shared, because a suspended coroutine may hold a registration after its limiter is gone.
     std::shared_ptr<ByOwner> by_owner_;
@@ -61,6 +72,8 @@ class ConnectionLimiter {
     std::string address_;
     ConnectionOwner owner_;
     std::uint64_t turn_ = 0;
+    std::function<void()> close_elsewhere_;
+    bool is_evicted_ = false;
   };
 
   // Accepts until the acceptor is closed, keeping `most` at a time. `serve_connection` must make a

@@ -57,6 +57,19 @@ std::string detail_of(std::string_view problem) try {
   return std::string{problem};
 }
 
+std::size_t length_of(const TextPieces& pieces) {
+  std::size_t length = 0;
+  for (const auto& piece : pieces) length += piece->size();
+  return length;
+}
+
+std::string joined(const TextPieces& pieces) {
+  std::string text;
+  text.reserve(length_of(pieces));
+  for (const auto& piece : pieces) text += *piece;
+  return text;
+}
+
 EventFrame event_frame(std::string_view event, std::string_view data) {
   return std::make_shared<const std::string>(fmt::format("event: {}\ndata: {}\n\n", event, data));
 }
@@ -96,6 +109,13 @@ HttpResponse json_response(std::string body, HttpStatus status) {
   const bool is_problem = status >= HttpStatus::bad_request;
   return text_response(is_problem ? "application/problem+json" : "application/json",
                        std::move(body), status);
+}
+
+HttpResponse json_response_of(const TextPieces& pieces) {
+  HttpResponse response = json_response({});
+  response.body = pieces.front();
+  response.rest_of_body.assign(pieces.begin() + 1, pieces.end());
+  return response;
 }
 
 HttpResponse problem_response(HttpStatus status, std::string_view detail) {

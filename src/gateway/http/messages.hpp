@@ -65,6 +65,12 @@ struct Caller {
   bool may_have_expired = false;  // the gateways' clocks cannot tell, so it may only restrain
 };
 
+// A long text whose pieces are shared with its earlier and later versions.
+using TextPieces = std::vector<std::shared_ptr<const std::string>>;
+
+std::size_t length_of(const TextPieces& pieces);
+std::string joined(const TextPieces& pieces);
+
 using EventFrame = std::shared_ptr<const std::string>;
 
 // A server-sent event. `data` is one line, such as JSON.
@@ -132,7 +138,11 @@ struct HttpResponse {
   std::function<bool()> is_on_record;
   // Its request was dated by its connection, so the client's next one is best sent on another.
   bool ends_connection = false;
+  TextPieces rest_of_body{};  // only of a body that is too long to copy for each reader
 };
+
+// The loop sends a body of up to this length itself, which takes about 50 microseconds.
+inline constexpr std::size_t short_body_bytes = 64 * 1024;
 
 // Called exactly once, at once or later.
 using Respond = std::function<void(HttpResponse)>;
@@ -140,6 +150,7 @@ using Respond = std::function<void(HttpResponse)>;
 HttpResponse text_response(std::string_view content_type, std::string body,
                            HttpStatus status = HttpStatus::ok);
 HttpResponse json_response(std::string body, HttpStatus status = HttpStatus::ok);
+HttpResponse json_response_of(const TextPieces& pieces);
 HttpResponse problem_response(HttpStatus status, std::string_view detail);
 
 // Server-sent events: whatever is published, until the caller's session or token ends.

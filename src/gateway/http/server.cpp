@@ -12,12 +12,13 @@
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl/ssl_stream.hpp>
+#include <sstream>
 
 #include "core/base/errors.hpp"
 #include "gateway/http/chunked_body.hpp"
 #include "gateway/http/event_loop.hpp"
+#include "gateway/http/long_writes.hpp"
 #include "os/sender_watch.hpp"
-#include "os/tcp_arrival.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -30,33 +31,6 @@ using boost::beast::tcp_stream;
 using boost::system::error_code;
 
 constexpr auto without_throwing = asio::as_tuple(asio::use_awaitable);
-
-// Records when the bytes that it reads reached the socket.
-class StampedStream : public tcp_stream {
- public:
-  explicit StampedStream(tcp::socket accepted)
-      : tcp_stream(std::move(accepted)), arrival_(descriptor()) {}
-
-  template <typename Buffers, typename Token>
-  auto async_read_some(const Buffers& buffers, Token&& token) {
-    const std::size_t most = arrival_.note_waiting_bytes(descriptor()) ? SIZE_MAX : 1;
-    const asio::mutable_buffer first = *asio::buffer_sequence_begin(buffers);
-    return tcp_stream::async_read_some(asio::buffer(first, most), std::forward<Token>(token));
-  }
-
-  void note_handshake() { arrival_.note_handshake(); }
-
-  LocalTime arrival_of_request(bool has_read_more) {
-    return local(arrival_.of_request(descriptor(), has_read_more));
-  }
-  [[nodiscard]] LocalTime opened() const { return local(arrival_.opened()); }
-  [[nodiscard]] LocalTime latest_arrival() const { return local(arrival_.latest()); }
-
- private:
-  int descriptor() { return socket().native_handle(); }
-
-  os::TcpArrival arrival_;
-};
 
 using SecureStream = boost::beast::ssl_stream<StampedStream&>;
 
@@ -154,41 +128,36 @@ HttpRequest request_of(http::request<http::string_body>& message, const std::str
   return request;
 }
 
-// Points into `response`. A stream has no length: it ends with the connection.
-http::response<http::span_body<const char>> message_of(const HttpResponse& response,
-                                                       bool keep_alive, bool is_head) {
-  http::response<http::span_body<const char>> message;
-  message.result(static_cast<unsigned>(response.status));
-  message.set(http::field::content_type, response.content_type);
-  for (const auto& [name, value] : response.headers) message.set(name, value);
+// A stream has no length: it ends with the connection.
+TextPieces message_of(const HttpResponse& response, bool keep_alive, bool is_head) {
+  http::response<http::empty_body> head;
+  head.result(static_cast<unsigned>(response.status));
+  head.set(http::field::content_type, response.content_type);
+  for (const auto& [name, value] : response.headers) head.set(name, value);
   if (response.status == HttpStatus::unauthorized) {
-    message.set(http::field::www_authenticate, "Bearer");
+    head.set(http::field::www_authenticate, "Bearer");
   }
-  message.body() = {response.body->data(), response.body->size()};
-  message.keep_alive(keep_alive);
-  if (!response.events) message.prepare_payload();
-  if (is_head) message.body() = {};
+  head.keep_alive(keep_alive);
+  if (!response.events)
+    head.content_length(response.body->size() + length_of(response.rest_of_body));
+  std::ostringstream text;
+  text << head.base();
+  TextPieces message{std::make_shared<const std::string>(std::move(text).str())};
+  if (is_head) return message;
+  message.push_back(response.body);
+  message.insert(message.end(), response.rest_of_body.begin(), response.rest_of_body.end());
   return message;
 }
 
 template <typename Stream>
-asio::awaitable<void> relay(Subscription& events, Stream& stream, Duration timeout) {
-  // Without this the kernel would queue seconds of old frames for a slow reader.
-  using UnsentBytes = asio::detail::socket_option::integer<IPPROTO_TCP, TCP_NOTSENT_LOWAT>;
-  error_code error;
-  get_lowest_layer(stream).socket().set_option(UnsentBytes{16 * 1024}, error);
-
-  const auto wakeup = std::make_shared<asio::steady_timer>(stream.get_executor(),
-                                                           asio::steady_timer::time_point::max());
-  events.wake = [wakeup] { wakeup->cancel(); };
-  while (!events.ended && !error) {
-    if (const EventFrame frame = std::exchange(events.unsent, {})) {
-      get_lowest_layer(stream).expires_after(timeout);
-      error = std::get<0>(co_await async_write(stream, asio::buffer(*frame), without_throwing));
-    } else {
-      co_await wakeup->async_wait(without_throwing);
-    }
-  }
+asio::awaitable<error_code> write_all(Stream& stream, TextPieces text) {
+  std::vector<asio::const_buffer> buffers;
+  for (const auto& piece : text) buffers.push_back(asio::buffer(*piece));
+  // By default, each system call would take only 64 KB.
+  const auto most_at_once = [](error_code error, std::size_t /*written*/) -> std::size_t {
+    return error ? 0 : 512 * 1024;
+  };
+  co_return std::get<0>(co_await async_write(stream, buffers, most_at_once, without_throwing));
 }
 
 // Closing with input unread would reset the connection, and could take the last response with it.
@@ -227,6 +196,45 @@ HttpServer::HttpServer(asio::io_context& io, const std::string& address, std::ui
                  limiter_.accept(acceptor_, limits.connections,
                                  std::bind_front(&HttpServer::serve_connection, this)),
                  asio::detached);
+}
+
+HttpServer::~HttpServer() = default;
+
+template <typename Stream>
+asio::awaitable<error_code> HttpServer::write(Stream& stream,
+                                              ConnectionLimiter::Registration& registration,
+                                              TextPieces text) {
+  StampedStream& plain = get_lowest_layer(stream);
+  const bool is_short = length_of(text) <= short_body_bytes;
+  auto writing = write_all(stream, std::move(text));
+  if (is_short) {
+    plain.expires_after(limits_.timeout);
+    co_return co_await std::move(writing);
+  }
+  if (!long_writes_) long_writes_ = std::make_unique<LongWrites>();
+  co_return co_await long_writes_->perform(plain, registration, limits_.timeout,
+                                           std::move(writing));
+}
+
+template <typename Stream>
+asio::awaitable<void> HttpServer::relay(Subscription& events, Stream& stream,
+                                        ConnectionLimiter::Registration& registration) {
+  // Without this the kernel would queue seconds of old frames for a slow reader.
+  using UnsentBytes = asio::detail::socket_option::integer<IPPROTO_TCP, TCP_NOTSENT_LOWAT>;
+  error_code error;
+  get_lowest_layer(stream).socket().set_option(UnsentBytes{16 * 1024}, error);
+
+  const auto wakeup = std::make_shared<asio::steady_timer>(stream.get_executor(),
+                                                           asio::steady_timer::time_point::max());
+  events.wake = [wakeup] { wakeup->cancel(); };
+  while (!events.ended && !error) {
+    if (const EventFrame frame = std::exchange(events.unsent, {})) {
+      TextPieces text{frame};
+      error = co_await write(stream, registration, std::move(text));
+    } else {
+      co_await wakeup->async_wait(without_throwing);
+    }
+  }
 }
 
 asio::awaitable<void> HttpServer::serve_connection(tcp::socket socket) {
@@ -295,12 +303,11 @@ asio::awaitable<void> HttpServer::serve_requests(Stream& stream,
     keep_alive = acceptor_.is_open() && !error && message.keep_alive() &&
                  may_serve_more_after(response, stream, buffer.size());
     const bool is_head = message.method() == http::verb::head;
-    auto reply = message_of(response, keep_alive, is_head);
-    get_lowest_layer(stream).expires_after(limits_.timeout);
-    const auto [failure, written] = co_await http::async_write(stream, reply, without_throwing);
+    TextPieces reply = message_of(response, keep_alive, is_head);
+    const error_code failure = co_await write(stream, registration, std::move(reply));
     --unanswered_;
     if (failure) co_return;
-    if (response.events && !is_head) co_await relay(*response.events, stream, limits_.timeout);
+    if (response.events && !is_head) co_await relay(*response.events, stream, registration);
   }
   co_await close_gracefully(stream);
 }

@@ -1,4 +1,5 @@
-// Serves HTTP/1.1 on one thread without ever waiting for a client. Requests must be small, and must
+// Serves HTTP/1.1 on one thread without ever waiting for a client. Only long bodies are sent by
+// another (long_writes.hpp). Requests must be small, and must
 // be sent and their responses read within a timeout. Holding connections open keeps nobody else
 // out: see connection_limiter.hpp.
 #pragma once
@@ -21,6 +22,8 @@ struct HttpLimits {
   std::size_t body_bytes = 256 * 1024;  // every turbine of the largest array, with its expiry
 };
 
+class LongWrites;
+
 class HttpServer {
  public:
   using Handler = std::function<void(const HttpRequest&, const Respond&)>;
@@ -30,6 +33,7 @@ class HttpServer {
   HttpServer(boost::asio::io_context& io, const std::string& address, std::uint16_t port,
              Handler handler, HttpLimits limits = {},
              const std::filesystem::path& certificate = {});
+  ~HttpServer();
 
   [[nodiscard]] std::uint16_t port() const { return acceptor_.local_endpoint().port(); }
 
@@ -55,6 +59,13 @@ class HttpServer {
   template <typename Stream>
   Task<void> serve_requests(Stream& stream, ConnectionLimiter::Registration& registration,
                             std::shared_ptr<DatedConnection> connection);
+  template <typename Stream>
+  Task<boost::system::error_code> write(Stream& stream,
+                                        ConnectionLimiter::Registration& registration,
+                                        TextPieces text);
+  template <typename Stream>
+  Task<void> relay(Subscription& events, Stream& stream,
+                   ConnectionLimiter::Registration& registration);
   Task<HttpResponse> answer(HttpRequest request);
 
   boost::asio::ip::tcp::acceptor acceptor_;
@@ -65,6 +76,7 @@ class HttpServer {
   HttpLimits limits_;
   ConnectionLimiter limiter_;
   std::size_t unanswered_ = 0;
+  std::unique_ptr<LongWrites> long_writes_;  // from the first such write on
 };
 
 }  // namespace tidal::gateway

@@ -1,7 +1,10 @@
 #include "gateway/link/array_view.hpp"
 
 #include <algorithm>
+#include <cstddef>
+#include <cstring>
 
+#include "core/base/working_set.hpp"
 #include "core/unit/setpoint_state.hpp"
 #include "gateway/link/submission.hpp"
 
@@ -44,7 +47,38 @@ void add_allowance(TurbineView& view, const Allowance& allowance) {
   }
 }
 
+// Nearly half of a report is room for black box entries, which only the history reads.
+void keep_report(std::optional<ReceivedReport>& kept, const Report& report, LocalTime arrived,
+                 LocalTime sent) {
+  static_assert(std::is_trivially_copyable_v<Report> &&
+                offsetof(Report, recorded) + sizeof report.recorded == sizeof report);
+  if (!kept) kept.emplace();
+  std::memcpy(static_cast<void*>(&kept->report), &report, offsetof(Report, recorded));
+  kept->arrived = arrived;
+  kept->sent = sent;
+}
+
 }  // namespace
+
+ReportGist::ReportGist(const Report& report, LocalTime arrival, LocalTime sending)
+    : arrived(arrival),
+      sent(sending),
+      cycle(report.cycle),
+      decided(report.decided),
+      clock_error(report.clock_error),
+      configuration(report.configuration),
+      build(report.build.release, report.build.id),
+      links(report.links),
+      blocked_by(report.blocked_by),
+      turbine_format(report.turbine_format),
+      is_deciding(gateway::is_deciding(report)),
+      synchronized(report.synchronized),
+      reintegrated(report.reintegrated),
+      disk_failing(report.disk_failing),
+      losing_records(report.losing_records),
+      configuration_saved(report.configuration_saved) {
+  std::ranges::transform(report.membership.members, present.begin(), &Member::present);
+}
 
 bool is_deciding(const Report& report) {
   return report.role != Role::joining && report.decided + lag_cycles >= report.cycle &&
@@ -92,39 +126,59 @@ UnitHosts replica_hosts_of(TurbineId turbine, const TurbineView& view, const Sch
   return hosts;
 }
 
-void Summary::add(const TurbineView& turbine, std::int64_t weight) {
-  turbines_by_state.at(static_cast<std::size_t>(turbine.state)) += weight;
+void Summary::add(const TurbineView& turbine) {
+  ++turbines_by_state.at(static_cast<std::size_t>(turbine.state));
   if (turbine.state == TurbineState::retired) return;
-  units_by_reintegrated_replicas.at(turbine.reintegrated_replicas) += weight;
-  reintegrated_replicas += weight * turbine.reintegrated_replicas;
-  if (turbine.drain.subject()) drained_replicas += weight;
-  if (turbine.stops_often) stops_often += weight;
+  ++units_by_reintegrated_replicas.at(turbine.reintegrated_replicas);
+  reintegrated_replicas += turbine.reintegrated_replicas;
+  if (turbine.drain.subject()) ++drained_replicas;
+  if (turbine.stops_often) ++stops_often;
   const Latch& latch = turbine.sample.feedback.latch;
   const bool has_lost_control =
       latch.cause == StopCause::no_majority || latch.cause == StopCause::watchdog;
-  if (turbine.is_measured() && latch.needs_restart() && has_lost_control)
-    stopped_for_control += weight;
+  if (turbine.is_measured() && latch.needs_restart() && has_lost_control) ++stopped_for_control;
   if (!turbine.is_measured()) {
-    stale += weight;
+    ++stale;
     return;
   }
-  if (turbine.condition == Condition::commanded) commanded += weight;
+  if (turbine.condition == Condition::commanded) ++commanded;
   const ActuatorFeedback& feedback = turbine.sample.feedback;
-  if (feedback.latch.needs_restart()) stopped += weight;
-  missed_cycles += weight * feedback.missed_cycles;
-  released_stops += weight * feedback.released_stops;
-  deputy_commands += weight * feedback.deputy_commands;
-  power_w += weight * turbine.power_w().value_or(0);
+  if (feedback.latch.needs_restart()) ++stopped;
+  missed_cycles += feedback.missed_cycles;
+  released_stops += feedback.released_stops;
+  deputy_commands += feedback.deputy_commands;
+  power_w += turbine.power_w().value_or(0);
   const Setpoints& setpoints = turbine.newest.setpoints;
   if (!turbine.has_setpoints || !setpoints.run) return;
   // A limit that was saved under higher ratings allows no more than the present ones do.
-  power_limit_w += weight * std::min(setpoints.power_limit_w, turbine.ratings.power_w);
+  power_limit_w += std::min(setpoints.power_limit_w, turbine.ratings.power_w);
+}
+
+void Summary::add(const Summary& part) {
+  const auto add_each = [](auto& counts, const auto& more) {
+    std::ranges::transform(counts, more, counts.begin(), std::plus{});
+  };
+  add_each(turbines_by_state, part.turbines_by_state);
+  add_each(units_by_reintegrated_replicas, part.units_by_reintegrated_replicas);
+  reintegrated_replicas += part.reintegrated_replicas;
+  drained_replicas += part.drained_replicas;
+  stops_often += part.stops_often;
+  stopped_for_control += part.stopped_for_control;
+  stale += part.stale;
+  commanded += part.commanded;
+  stopped += part.stopped;
+  missed_cycles += part.missed_cycles;
+  released_stops += part.released_stops;
+  deputy_commands += part.deputy_commands;
+  power_w += part.power_w;
+  power_limit_w += part.power_limit_w;
 }
 
 ArrayView::ArrayView(TurbineId turbines, Duration cycle_length, TurbineTypes types,
                      std::int64_t horizon_cycles)
     : numbers_{turbines},
       units_(turbines),
+      reports_(turbines),
       cycles_(turbines),
       cycle_length_(cycle_length),
       horizon_cycles_(horizon_cycles),
@@ -145,7 +199,8 @@ void ArrayView::add_up_ratings() {
 void ArrayView::follow_types(const TurbineTypes& types) {
   if (types == *types_) return;
   for (const TurbineId turbine : retyped(*types_, types, numbers_.in_service())) {
-    units_[turbine].replicas = {};
+    units_[turbine].gists = {};
+    reports_[turbine] = {};
     last_updates_[turbine] = ++setpoint_updates_;
   }
   types_ = std::make_shared<const TurbineTypes>(types);
@@ -157,19 +212,29 @@ void ArrayView::follow(TurbineNumbers numbers) {
   numbers_ = std::move(numbers);
   add_up_ratings();
   units_.resize(numbers_.count);
+  reports_.resize(numbers_.count);
   cycles_.resize(numbers_.count);
   for (const TurbineId turbine : numbers_.retired) {
     units_[turbine] = {};
+    reports_[turbine] = {};
     cycles_[turbine] = {};
   }
   last_updates_.assign(numbers_.count, ++setpoint_updates_);
 }
 
 void ArrayView::observe(NodeId replica, const Report& report, LocalTime arrived, Duration delay) {
+  // A group's reports come in the order of its units, and waiting for memory is most of their cost.
+  if (const std::size_t next = replica.unit + 1U; next < units_.size()) {
+    prefetch_lines(std::as_bytes(std::span{&units_[next], 1}));
+    const Bytes kept = std::as_bytes(std::span{&reports_[next][replica.index], 1});
+    prefetch_lines(kept.first(offsetof(Report, recorded)));
+    prefetch_lines(kept.subspan(sizeof(Report)));
+  }
   UnitRecord& unit = units_[replica.unit];
   update_majority(unit, report, arrived);
-  const ReceivedReport& received =
-      unit.replicas[replica.index].emplace(ReceivedReport{report, arrived, arrived - delay});
+  const LocalTime sent = arrived - delay;
+  unit.gists[replica.index].emplace(report, arrived, sent);
+  keep_report(reports_[replica.unit][replica.index], report, arrived, sent);
   const bool tells_cycle =
       is_deciding(report) || (report.synchronized && !is_reporting_decisions(unit, arrived));
   if (tells_cycle && !is_overtaken(unit, report, arrived)) {
@@ -177,13 +242,13 @@ void ArrayView::observe(NodeId replica, const Report& report, LocalTime arrived,
     unit.cycle_lag = delay / cycle_length_;
   }
   observe(replica.unit, report.newest, arrived, is_deciding(report), delay);
-  update_sample(unit, received);
+  update_sample(unit, report, arrived, sent);
   if (!is_deciding(report)) return;
   update_decisions(unit, report, arrived);
   if (generation_of(report.newest) != generation_of(unit.newest)) return;
   // No replica learns of a decision before the next cycle.
   const std::int64_t unseen_cycles = std::max<std::int64_t>(report.cycle - report.decided - 1, 0);
-  unit.decided_by = std::max(unit.decided_by, received.sent - cycle_length_ * unseen_cycles);
+  unit.decided_by = std::max(unit.decided_by, sent - cycle_length_ * unseen_cycles);
 }
 
 // Whether a later cycle has just been shown, so that this report came by a slow link. One replica's
@@ -191,14 +256,14 @@ void ArrayView::observe(NodeId replica, const Report& report, LocalTime arrived,
 bool ArrayView::is_overtaken(const UnitRecord& unit, const Report& report,
                              LocalTime arrived) const {
   int later = 0;
-  for (const std::optional<ReceivedReport>& other : unit.replicas) {
+  for (const std::optional<ReportGist>& other : unit.gists) {
     if (!other) continue;
     const std::int64_t age = (arrived - other->arrived) / cycle_length_;
-    if (age > 2 * limits::report_period_cycles || other->report.cycle + age <= report.cycle + 2) {
+    if (age > 2 * limits::report_period_cycles || other->cycle + age <= report.cycle + 2) {
       continue;
     }
-    if (is_deciding(other->report)) return true;
-    if (other->report.synchronized) ++later;
+    if (other->is_deciding) return true;
+    if (other->synchronized) ++later;
   }
   return later == 2;
 }
@@ -216,8 +281,8 @@ void ArrayView::update_majority(UnitRecord& unit, const Report& report, LocalTim
 // Cycle numbers restart if the plant loses its disk. So here and in update_decisions, a lower cycle
 // replaces a higher one once no replica has reported the higher for a while. And a replica that has
 // run on from before may hold a higher one, which is old however far it is from its clock.
-void ArrayView::update_sample(UnitRecord& unit, const ReceivedReport& received) const {
-  const auto& [report, arrived, sent] = received;
+void ArrayView::update_sample(UnitRecord& unit, const Report& report, LocalTime arrived,
+                              LocalTime sent) const {
   const std::int64_t behind = report.cycle == Cycle{} ? 0 : report.cycle - report.sample.cycle;
   const std::int64_t waited =
       behind < -stale_cycles ? stale_cycles : std::clamp<std::int64_t>(behind, 0, stale_cycles);
@@ -247,7 +312,8 @@ void ArrayView::update_decisions(UnitRecord& unit, const Report& report, LocalTi
   unit.mode = report.actuation.mode;
   if (report.decided > unit.membership_decided ||
       arrived - unit.membership_reported >= stale_after()) {
-    unit.membership = report.membership;
+    unit.drain = report.membership.drain;
+    unit.leader = report.membership.leader;
     const Configuration& decided = report.configuration;
     const bool is_same_law = decided.law == unit.configuration.law;
     // A unit dates only its last change. If that was a move, the law is from any time before.
@@ -302,12 +368,13 @@ void ArrayView::note_acknowledged(TurbineId turbine, GenerationId generation, Re
 }
 
 // Two members are a majority, so nothing can have been decided without one of them.
-bool ArrayView::has_setpoints(const UnitRecord& unit, LocalTime now) const {
+bool ArrayView::has_setpoints(TurbineId turbine, LocalTime now) const {
+  const UnitRecord& unit = units_[turbine];
   const auto [generation, revision] = unit.acknowledged;
   if (generation == unit.newest.generation_id && revision > unit.newest.version.revision)
     return false;
   if (unit.newest_reported && now - unit.newest_sent < stale_after()) return true;
-  const auto members = std::ranges::count_if(unit.replicas, [&](const auto& received) {
+  const auto members = std::ranges::count_if(reports_[turbine], [&](const auto& received) {
     return is_fresh(received, now) && received->report.role != Role::joining &&
            generation_of(received->report.newest) == generation_of(unit.newest);
   });
@@ -317,14 +384,14 @@ bool ArrayView::has_setpoints(const UnitRecord& unit, LocalTime now) const {
 // A replica reports no disk without a synchronized clock and a sample. If the other two have
 // both, a forced cold start is theirs, and an order that named the third's setpoints would do
 // nothing.
-VersionedSetpoints ArrayView::best_available(const UnitRecord& unit, LocalTime now) const {
+VersionedSetpoints ArrayView::best_available(TurbineId turbine, LocalTime now) const {
   const auto can_promise = [&](const std::optional<ReceivedReport>& received) {
     return is_fresh(received, now) && received->report.synchronized &&
            received->report.sample.cycle != Cycle{};
   };
-  const bool two_can_promise = std::ranges::count_if(unit.replicas, can_promise) >= 2;
+  const bool two_can_promise = std::ranges::count_if(reports_[turbine], can_promise) >= 2;
   VersionedSetpoints best;
-  for (const std::optional<ReceivedReport>& received : unit.replicas) {
+  for (const std::optional<ReceivedReport>& received : reports_[turbine]) {
     if (!received || !is_fresh(received, now)) continue;
     if (two_can_promise && !can_promise(received)) continue;
     if (received->report.newest.version > best.version) best = received->report.newest;
@@ -355,19 +422,19 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
                    .cycle_lag = unit.cycle_lag,
                    .newest = unit.newest,
                    .sample = unit.sample,
-                   .drain = unit.membership.drain,
-                   .leader = unit.membership.leader,
+                   .drain = unit.drain,
+                   .leader = unit.leader,
                    .configuration = unit.configuration,
                    .law_since = unit.law_since,
                    .law = unit.law,
                    .law_fault = unit.law_fault};
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    const std::optional<ReceivedReport>& received = unit.replicas[index];
-    if (!received) continue;
-    view.age = std::clamp(now - received->sent, 0ns, view.age.value_or(Duration::max()));
-    if (!is_fresh(received, now)) continue;
-    const Report& report = received->report;
-    view.reintegrated[index] = report.reintegrated && is_deciding(report);
+    const std::optional<ReportGist>& gist = unit.gists[index];
+    if (!gist) continue;
+    view.age = std::clamp(now - gist->sent, 0ns, view.age.value_or(Duration::max()));
+    if (!is_fresh(gist, now)) continue;
+    const ReportGist& report = *gist;
+    view.reintegrated[index] = report.reintegrated && report.is_deciding;
     if (view.reintegrated[index]) ++view.reintegrated_replicas;
     view.healthy[index] = view.reintegrated[index] && !report.disk_failing;
     view.configured[index] = view.reintegrated[index] && report.configuration_saved &&
@@ -376,11 +443,11 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
   }
   // A joining replica that is cut off may still report a block that the others have overcome.
   if (is_reporting_decisions(unit, now)) view.blocked_by = ColdStartBlock::none;
-  if (view.blocked_by != ColdStartBlock::none) view.best_available = best_available(unit, now);
+  if (view.blocked_by != ColdStartBlock::none) view.best_available = best_available(turbine, now);
   view.ratings = ratings(turbine);
   view.types_differ = unit.other_type_heard && now - *unit.other_type_heard < stale_after();
   view.condition = condition_of(turbine, now);
-  view.has_setpoints = view.condition != Condition::stale && has_setpoints(unit, now);
+  view.has_setpoints = view.condition != Condition::stale && has_setpoints(turbine, now);
   if (unit.is_flow_bad) view.sample.sensors.suspect |= 1U << standard_input::flow;
   view.is_behind = is_reporting_decisions(unit, now) &&
                    now - unit.decided_by > cycle_length_ * (2 * limits::report_period_cycles);
@@ -448,8 +515,8 @@ bool ArrayView::has_caught_up(TurbineId turbine, LocalTime time, LocalTime now) 
     return true;
   }
   if (unit.newest_reported && now - unit.newest_sent < stale_after()) return false;
-  return std::ranges::none_of(unit.replicas, [&](const auto& received) {
-    return is_fresh(received, now) && (received->sent < time || is_deciding(received->report));
+  return std::ranges::none_of(unit.gists, [&](const auto& gist) {
+    return is_fresh(gist, now) && (gist->sent < time || gist->is_deciding);
   });
 }
 
@@ -465,7 +532,7 @@ bool ArrayView::is_refused_for_its_format(TurbineId turbine, ReplicaIndex index,
   const std::optional<ReceivedReport>& own = replica(turbine, index);
   if (!own || own->report.role != Role::joining) return false;
   const Formats speaks = own->report.build.formats;
-  return std::ranges::any_of(units_[turbine].replicas, [&](const auto& received) {
+  return std::ranges::any_of(reports_[turbine], [&](const auto& received) {
     if (!is_fresh(received, now)) return false;
     const Format format = received->report.configuration.format;
     return format > speaks.newest || (received->report.reintegrated && format < speaks.oldest());
@@ -508,8 +575,6 @@ std::optional<SilentNetworks> ArrayView::silent_networks_to(HostId host, LocalTi
   return now - arrived <= stale_after() ? std::optional{silent} : std::nullopt;
 }
 
-Duration ArrayView::stale_after() const { return cycle_length_ * stale_cycles; }
-
 Cycle ArrayView::median_cycle(LocalTime now) const {
   std::vector<Cycle> all(turbines());
   for (TurbineId id = 0; id < turbines(); ++id) all[id] = cycle_of(id, now);
@@ -517,14 +582,12 @@ Cycle ArrayView::median_cycle(LocalTime now) const {
 }
 
 bool ArrayView::is_reporting(const UnitRecord& unit, LocalTime now) const {
-  return std::ranges::any_of(unit.replicas,
-                             [&](const auto& received) { return is_fresh(received, now); });
+  return std::ranges::any_of(unit.gists, [&](const auto& gist) { return is_fresh(gist, now); });
 }
 
 bool ArrayView::is_reporting_decisions(const UnitRecord& unit, LocalTime now) const {
-  return std::ranges::any_of(unit.replicas, [&](const auto& received) {
-    return is_fresh(received, now) && is_deciding(received->report);
-  });
+  return std::ranges::any_of(
+      unit.gists, [&](const auto& gist) { return is_fresh(gist, now) && gist->is_deciding; });
 }
 
 Cycle ArrayView::cycle_of(TurbineId turbine, LocalTime now) const {

@@ -88,6 +88,30 @@ struct ReceivedReport {
   LocalTime sent;  // at the earliest; see send_times.hpp
 };
 
+// The few fields of a replica's last report that are read for every turbine many times a second.
+// A whole report has 2 KB, and a large farm's do not fit the processor's caches.
+struct ReportGist {
+  ReportGist(const Report& report, LocalTime arrival, LocalTime sending);
+
+  LocalTime arrived;
+  LocalTime sent;
+  Cycle cycle;
+  Cycle decided;
+  Duration clock_error;
+  Configuration configuration;
+  std::pair<decltype(Build::release), std::uint32_t> build;  // its release and id
+  LinkHealth links;
+  std::array<bool, replicas_per_unit> present{};  // in its membership
+  ColdStartBlock blocked_by;
+  Format turbine_format;
+  bool is_deciding;
+  bool synchronized;
+  bool reintegrated;
+  bool disk_failing;
+  bool losing_records;
+  bool configuration_saved;
+};
+
 enum class Condition : std::uint8_t {
   stale,        // no replica has reported lately, so nothing else in the view is current
   silent,       // replicas report, but receive no samples, so the measurements are old
@@ -252,8 +276,8 @@ struct Summary {
   std::shared_ptr<const TurbineTypes> types{};
   TurbineId numbered = 0;  // the turbines, including the retired ones
 
-  // Counts a turbine in the totals. With a weight of -1, it takes one out again.
-  void add(const TurbineView& turbine, std::int64_t weight = 1);
+  void add(const TurbineView& turbine);
+  void add(const Summary& part);  // all the turbines that were added to that
 
   [[nodiscard]] std::size_t count(TurbineState state) const {
     return turbines_by_state.at(static_cast<std::size_t>(state));
@@ -324,9 +348,16 @@ class ArrayView {
   [[nodiscard]] ClockReadings clocks(LocalTime now, UtcTime utc) const {
     return {now, utc, median_cycle(now), cycle_length_};
   }
+  // Without its black box entries.
   [[nodiscard]] const std::optional<ReceivedReport>& replica(TurbineId turbine,
                                                              ReplicaIndex index) const {
-    return units_[turbine].replicas[index];
+    return reports_[turbine][index];
+  }
+  // Null unless that report is fresh.
+  [[nodiscard]] const ReportGist* fresh_gist(TurbineId turbine, ReplicaIndex index,
+                                             LocalTime now) const {
+    const std::optional<ReportGist>& gist = units_[turbine].gists[index];
+    return is_fresh(gist, now) ? &*gist : nullptr;
   }
   [[nodiscard]] bool is_fresh(const std::optional<ReceivedReport>& received, LocalTime now) const;
 
@@ -371,7 +402,7 @@ class ArrayView {
   [[nodiscard]] std::int64_t rated_w() const { return rated_w_; }
   [[nodiscard]] Duration cycle_length() const { return cycle_length_; }
   [[nodiscard]] std::int64_t horizon_cycles() const { return horizon_cycles_; }
-  [[nodiscard]] Duration stale_after() const;
+  [[nodiscard]] Duration stale_after() const { return cycle_length_ * stale_cycles; }
 
  private:
   // As last reported by a replica that is deciding, or else synchronized. Every audit entry takes
@@ -381,15 +412,18 @@ class ArrayView {
     LocalTime arrived;
   };
 
+  using UnitReports = std::array<std::optional<ReceivedReport>, replicas_per_unit>;
+
   struct UnitRecord {
-    std::array<std::optional<ReceivedReport>, replicas_per_unit> replicas;
+    std::array<std::optional<ReportGist>, replicas_per_unit> gists;
     std::optional<LocalTime> undecided_since;  // every report since then has shown no decisions
     bool is_undecided_after_silence = false;   // and no report came just before those
     Mode mode{};
     std::int64_t cycle_lag = 0;
-    LocalTime decided_by;         // every decision from before this time has been reported
-    Membership membership;        // the newest decided
-    Configuration configuration;  // the newest decided
+    LocalTime decided_by;  // every decision from before this time has been reported
+    Drain drain;           // these three are the newest decided
+    ReplicaIndex leader = 0;
+    Configuration configuration;
     Cycle law_since;
     Hash law{};
     LawFault law_fault{};
@@ -421,12 +455,16 @@ class ArrayView {
   [[nodiscard]] bool is_overtaken(const UnitRecord& unit, const Report& report,
                                   LocalTime arrived) const;
   void update_majority(UnitRecord& unit, const Report& report, LocalTime arrived) const;
-  void update_sample(UnitRecord& unit, const ReceivedReport& received) const;
+  void update_sample(UnitRecord& unit, const Report& report, LocalTime arrived,
+                     LocalTime sent) const;
   static void update_releases(UnitRecord& unit, LocalTime arrived);
   void update_decisions(UnitRecord& unit, const Report& report, LocalTime arrived) const;
 
-  [[nodiscard]] bool has_setpoints(const UnitRecord& unit, LocalTime now) const;
-  [[nodiscard]] VersionedSetpoints best_available(const UnitRecord& unit, LocalTime now) const;
+  [[nodiscard]] bool is_fresh(const std::optional<ReportGist>& gist, LocalTime now) const {
+    return gist && now - gist->sent < stale_after();
+  }
+  [[nodiscard]] bool has_setpoints(TurbineId turbine, LocalTime now) const;
+  [[nodiscard]] VersionedSetpoints best_available(TurbineId turbine, LocalTime now) const;
   [[nodiscard]] Condition condition_of(TurbineId turbine, LocalTime now) const;
   [[nodiscard]] Cycle median_cycle(LocalTime now) const;
   [[nodiscard]] bool is_reporting(const UnitRecord& unit, LocalTime now) const;
@@ -435,6 +473,7 @@ class ArrayView {
 
   TurbineNumbers numbers_;
   std::vector<UnitRecord> units_;      // never shrinks, as pending work may name any turbine
+  std::vector<UnitReports> reports_;   // by turbine
   std::vector<ReportedCycle> cycles_;  // by turbine
   std::map<HostId, std::pair<SilentNetworks, LocalTime>> paths_;
   Duration cycle_length_;

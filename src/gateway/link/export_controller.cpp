@@ -147,7 +147,7 @@ bool are_under_half(const ArrayView& array, std::span<const TurbineView> turbine
 int replicas_heard(const ArrayView& array, TurbineId turbine, LocalTime now) {
   int heard = 0;
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    if (array.is_fresh(array.replica(turbine, index), now)) ++heard;
+    if (array.fresh_gist(turbine, index, now) != nullptr) ++heard;
   }
   return heard;
 }
@@ -577,8 +577,8 @@ std::vector<TurbineView> ExportController::turbines_at(const ArrayView& array, L
   turbines.reserve(array.turbines());
   for (TurbineId id = 0; id < array.turbines(); ++id) {
     TurbineView& turbine = turbines.emplace_back(array.turbine(id, now));
-    const bool is_reached = array.is_fresh(array.replica(id, turbine.leader), now) ||
-                            replicas_heard(array, id, now) > 1;
+    const bool is_reached =
+        array.fresh_gist(id, turbine.leader, now) != nullptr || replicas_heard(array, id, now) > 1;
     if (turbine.condition == Condition::commanded && !is_reached)
       turbine.condition = Condition::no_majority;
   }

@@ -329,7 +329,7 @@ void Gateway::bear_witness(NodeId replica, const Report& report, LocalTime now) 
                           report.configuration.since, report.ancestry};
   if (is_deciding(report)) witness_.on_decided(turbine, state);
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    if (!view_.is_fresh(view_.replica(turbine, index), now)) witness_.on_silence(turbine);
+    if (view_.fresh_gist(turbine, index, now) == nullptr) witness_.on_silence(turbine);
   }
   // A unit that has lost its majority latches a stop, and only a replica that is left can say so.
   if (is_deciding(report) || report.sample.cycle >= view_.turbine(turbine, now).sample.cycle) {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <utility>
 
+#include "core/base/working_set.hpp"
 #include "core/clock/reserved_cycles.hpp"
 #include "core/unit/ancestry.hpp"
 #include "core/unit/interlock.hpp"
@@ -16,6 +17,14 @@ namespace {
 
 bool is_of_one_generation(const SealedState& one, const SealedState& other) {
   return one.values.generation_id == other.values.generation_id;
+}
+
+bool are_equal(const SealedState& one, const SealedState& other) {
+  const auto fields_of = [](const SealedState& state) {
+    const auto& [seal, values, law, configured, ancestry] = state;
+    return std::tie(seal, values, law, configured, ancestry);
+  };
+  return fields_of(one) == fields_of(other);
 }
 
 // Orders the states of one generation.
@@ -301,11 +310,11 @@ bool Witness::add_unsaved_locks(Unit& unit) const {
   const SealedState& state = unit.decided;
   const bool is_ahead = state.values.generation_id == entry.taken_in.generation &&
                         state.seal.top > entry.taken_in.top && !state.seal.owes(self_);
+  if (!is_ahead) return false;
   Locks unsaved = state.values.locks.held;
   const LockSet known{.held = entry.locks()};
   unsaved.erase_if([&](LockId id) { return known.holds(id); });
-  if (!is_ahead || unsaved.empty() || known.held.size() + unsaved.size() > limits::locks)
-    return false;
+  if (unsaved.empty() || known.held.size() + unsaved.size() > limits::locks) return false;
   add_holders(entry.added, unsaved);
   note_addition(entry, state, unit.links);
   return true;
@@ -420,14 +429,25 @@ std::optional<Testimony> Witness::testimony(TurbineId turbine, LocalTime now,
 // Reports may overtake each other. A vouch may raise no top, so two may differ in that alone.
 void Witness::on_decided(TurbineId turbine, const SealedState& state) {
   SealedState& decided = at(turbine).decided;
+  // In a group, the next report is the next unit's. It will not need that unit's `disks`.
+  const Unit& next = of(turbine + 1U);
+  const auto start_of = [](const auto& part) { return std::as_bytes(std::span{&part, 1}).data(); };
+  prefetch_lines({start_of(next), start_of(next.disks)});
+  prefetch_lines({start_of(next.order), start_of(next) + sizeof next});
   const bool is_older = is_of_one_generation(state, decided) && state.seal.top < decided.seal.top;
-  if (!is_older) decided = state;
+  if (!is_older && !are_equal(state, decided)) {
+    decided = state;
+    at(turbine).is_recorded = {};
+  }
   follow_lineage(at(turbine).of_present, state);
 }
 
 // A disk holds all that came before its state, so the earlier of two states is on both disks.
 void Witness::on_saved(NodeId replica, const SealedState& state) {
   Unit& unit = at(replica.unit);
+  // Nearly every report repeats what its replica has saved, and so ends here.
+  if (unit.is_recorded[replica.index] && are_equal(state, unit.decided)) return;
+  unit.is_recorded = {};
   SealedState& own = unit.disks[replica.index];
   if (is_of_one_generation(state, own) && position_of(state) < position_of(own)) return;
   own = state;
@@ -445,6 +465,11 @@ void Witness::on_saved(NodeId replica, const SealedState& state) {
   std::ranges::stable_sort(newest_first.begin(), end, std::greater{},
                            [](const SealedState* disk) { return position_of(*disk); });
   record(unit, *newest_first[1]);
+  const SealedState& decided = unit.decided;
+  const bool is_settled = !decided.seal.is_held && !decided.seal.owes_any() &&
+                          are_equal(*newest_first[1], decided) && !is_behind(decided, unit);
+  for (ReplicaIndex index = 0; is_settled && index < replicas_per_unit; ++index)
+    unit.is_recorded[index] = are_equal(unit.disks[index], decided);
 }
 
 // The newest ancestor comes first, as the link to it usually implies the rest.
@@ -680,6 +705,7 @@ void Witness::take_copies(GatewayIndex from, const WitnessCopies& copies) {
 // the turbine's latch, but a turbine may be silent while its unit is heard.
 void Witness::take_copy(TurbineId turbine, const WitnessCopy& copy) {
   Unit& unit = at(turbine);
+  unit.is_recorded = {};
   const WitnessCopy before = copy_of(turbine);
   const bool takes_entry = (is_blank(unit.entry) || unit.is_copied) && !has_orders_of(before, copy);
   if (takes_entry) {
@@ -710,6 +736,7 @@ void Witness::load(const WitnessEntries& entries, const WitnessNotes& notes) {
     Unit& unit = units_[turbine];
     const WitnessNote note = turbine < notes.size() ? notes[turbine] : WitnessNote{};
     unit.entry = turbine < entries.size() ? entries[turbine] : WitnessEntry{};
+    unit.is_recorded = {};
     unit.of_entry = note.lineage;
     unit.format = note.format.value;
     unit.resumption = std::max(unit.resumption, note.resumption.value);

@@ -238,6 +238,8 @@ class Witness {
   struct Unit {
     WitnessEntry entry;
     CopiedState in_memory, being_saved, on_disk;
+    // For each disk that holds `decided`, if the entry was made of that and the unit owes nothing.
+    std::array<bool, replicas_per_unit> is_recorded{};
     SealedState decided;
     std::array<SealedState, replicas_per_unit> disks;
     std::optional<Order> order;

@@ -293,6 +293,7 @@ void EventExtractor::observe_signals(TurbineId turbine, const SignalReport& repo
 void EventExtractor::observe_latch(TurbineId turbine, const Latch& latch) {
   if (latch.needs_restart() && stops_seen_.emplace(turbine, latch.since).second) {
     batch_.stops.emplace_back(turbine, latch);
+    if (turbine >= newest_stops_.size()) newest_stops_.resize(turbine + 1U);
     Cycle& reported = newest_stops_[turbine].reported;
     reported = std::max(reported, latch.since);
   }
@@ -303,12 +304,13 @@ HistoryBatch EventExtractor::take(const Snapshot& snapshot) {
   batch_.is_cycle_heard = std::ranges::any_of(snapshot.turbines, &TurbineView::is_measured);
   batch_.readings.push_back(readings_of(snapshot));
   last_measured_.resize(snapshot.turbines.size());
+  newest_stops_.resize(std::max(newest_stops_.size(), snapshot.turbines.size()));
   for (TurbineId id = 0; id < static_cast<TurbineId>(snapshot.turbines.size()); ++id) {
     const TurbineView& turbine = snapshot.turbines[id];
     batch_.readings.push_back(readings_of(turbine));
     const UnitCount count{turbine.cycle,
                           leader_of(turbine) ? turbine.newest.version.generation : Cycle{}};
-    if (turbine.is_measured()) batch_.units_heard[id] = count;
+    if (turbine.is_measured()) batch_.units_heard.emplace_hint(batch_.units_heard.end(), id, count);
     if (is_apart(turbine.cycle, snapshot.clocks)) {
       batch_.units_apart[id] = count;
     } else if (leader_of(turbine)) {

@@ -6,6 +6,7 @@
 // over.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
@@ -83,8 +84,8 @@ struct HistoryBatch {
   Cycle last_cold_start;       // of any unit that is deciding
   bool is_cycle_heard = true;  // or else the cycle in `clocks` is only counted on
   std::vector<std::pair<TurbineId, SignalValues>> signals{};  // of the black box
-  std::map<TurbineId, UnitCount> units_apart{};
-  std::map<TurbineId, UnitCount> units_heard{};
+  boost::container::flat_map<TurbineId, UnitCount> units_apart{};
+  boost::container::flat_map<TurbineId, UnitCount> units_heard{};
   std::shared_ptr<const TurbineTypes> types{};  // which name the signals
 };
 
@@ -110,7 +111,7 @@ class EventExtractor {
   bool is_restart_unseen(TurbineId id, const Sample& sample);
 
   HistoryBatch batch_;
-  std::map<TurbineId, NewestStops> newest_stops_;
+  std::vector<NewestStops> newest_stops_;  // these two are by turbine
   std::vector<TurbineView> last_measured_;
 
   // Turbines repeat these for as long as they are stopped.

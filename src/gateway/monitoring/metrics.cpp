@@ -27,7 +27,7 @@ void add_turbines(Exposition& out, std::span<const TurbineView> turbines) {
   const auto each = [&](std::string_view name, std::string_view help, auto figure) {
     out.metric(name, help);
     for (std::size_t id = 0; id < turbines.size(); ++id) {
-      if (turbines[id].is_measured()) out.value("turbine", id, figure(turbines[id].sample));
+      if (turbines[id].is_measured()) out.turbine_value(id, figure(turbines[id].sample));
     }
   };
   each("turbine_missed_cycles_total", "Cycles with no command, as the actuator counts them.",
@@ -40,7 +40,7 @@ void add_turbines(Exposition& out, std::span<const TurbineView> turbines) {
        [](const Sample& it) { return it.feedback.deputy_commands; });
   out.metric("turbine_power_watts", "Electrical power.");
   for (std::size_t id = 0; id < turbines.size(); ++id) {
-    if (const auto watts = ShownReadings{turbines[id]}.power_w) out.value("turbine", id, *watts);
+    if (const auto watts = ShownReadings{turbines[id]}.power_w) out.turbine_value(id, *watts);
   }
 
   out.metric("turbines", "Turbines in each condition.");
@@ -258,7 +258,7 @@ void add_snapshot_metrics(Exposition& out, const Snapshot& snapshot) {
 void add_metrics_route(Router& router, Monitoring& monitoring, const OutcomeCounts& outcomes,
                        const Traffic& traffic, const LinkCounts& link_counts, Ledgers& ledgers,
                        const CallCounts& calls) {
-  const auto get_metrics = [&](const Call& call) {
+  const auto write = [&](LocalTime) {
     const Snapshot snapshot = monitoring.snapshot();
     Exposition out;
     add_snapshot_metrics(out, snapshot);
@@ -269,7 +269,10 @@ void add_metrics_route(Router& router, Monitoring& monitoring, const OutcomeCoun
     add_traffic(out, link_counts.added_to(traffic));
     add_ledgers(out, ledgers);
     calls.add_to(out);
-    call.respond(text_response("text/plain; version=0.0.4", std::move(out).text()));
+    return text_response("text/plain; version=0.0.4", std::move(out).text());
+  };
+  const auto get_metrics = [&monitoring, write](const Call& call) {
+    monitoring.reads().answer("metrics", call.respond, write);
   };
   router.add({"GET", "/metrics", AccessRole::view, get_metrics});
 }

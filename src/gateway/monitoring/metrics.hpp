@@ -2,6 +2,7 @@
 // graph has a gap and not a flat line. The alerts in deploy/prometheus depend on these names.
 #pragma once
 
+#include <fmt/compile.h>
 #include <fmt/format.h>
 
 #include <array>
@@ -31,6 +32,12 @@ class Exposition {
   void value(auto number) { line("", +number); }
   void value(std::string_view label, const auto& labelled, auto number) {
     line(fmt::format("{{{}=\"{}\"}}", label, labelled), +number);
+  }
+
+  // The same with the label `turbine`, and several times faster.
+  void turbine_value(std::size_t turbine, std::int64_t number) {
+    fmt::format_to(std::back_inserter(text_), FMT_COMPILE("tidal_{}{{turbine=\"{}\"}} {}\n"), name_,
+                   turbine, number);
   }
 
   // For a histogram's parts, whose names have endings.

@@ -31,11 +31,13 @@ Monitoring::Monitoring(Gateway& gateway, EventLoop& loop, Ledger& ledger,
 }
 
 void Monitoring::advance() {
+  cycle_reads_.advance();
+  reads_.advance();
   const LocalTime now = loop_.now();
   if (now < snapshot_due_) return;
   snapshot_due_ = now + snapshot_period - now.time_since_epoch() % snapshot_period;
 
-  const Snapshot seen = snapshot();
+  Snapshot seen = snapshot();
   networks_ = seen.networks;
   HistoryBatch batch = extractor_.take(seen);
   batch.types = gateway_.view().shared_types();
@@ -49,9 +51,20 @@ void Monitoring::advance() {
   for (const auto& [turbine, latch] : batch.stops) debouncer_.observe_stop(turbine, latch);
   alarms_.write(debouncer_.review(seen, gateway_states(), historian_.is_failing()));
   historian_.record(std::move(batch));
-  if (stream_.readers() == 0) return;
-  const std::string counts = alarms_.counts(seen.clocks).dump();
-  stream_.publish(event_frame("frame", frame_json(seen, counts, locks_)));
+  if (stream_.readers() > 0) publish(std::move(seen));
+}
+
+// A frame that would have to wait for the one before it is skipped, so none is sent late.
+void Monitoring::publish(Snapshot seen) {
+  if (frame_writer_.backlog() > 0) return;
+  std::string counts = alarms_.counts(seen.clocks).dump();
+  std::vector<TurbineId> locked = locked_turbines(seen, locks_);
+  frame_writer_.run(
+      [seen = std::move(seen), counts = std::move(counts), locked = std::move(locked)] {
+        return event_frame("frame", frame_json(seen, counts, locked));
+      },
+      std::bind_front(&Broadcast::publish, &stream_),
+      [](const std::string& why) { log_error("a frame of the stream was lost: " + why); });
 }
 
 void Monitoring::on_report(NodeId replica, const Report& report, ArrayTime sent,

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "gateway/http/messages.hpp"
+#include "gateway/http/shared_reads.hpp"
 #include "gateway/link/gateway.hpp"
 #include "gateway/monitoring/alarm_list.hpp"
 #include "gateway/monitoring/alarm_rules.hpp"
@@ -27,7 +28,7 @@ class Monitoring {
   // The ledger holds the alarms, and tells which gateways are connected.
   Monitoring(Gateway& gateway, EventLoop& loop, Ledger& ledger, const MonitoringSetup& setup);
 
-  // Does nothing until a snapshot is due.
+  // Does nothing until a snapshot or a read is due.
   void advance();
 
   void set_webhook_failing(bool is_failing) { is_webhook_failing_ = is_failing; }
@@ -51,10 +52,14 @@ class Monitoring {
   [[nodiscard]] const LatestSignals& signals() const { return signals_; }
   [[nodiscard]] SharedAlarms& alarms() { return alarms_; }
   [[nodiscard]] Historian& historian() { return historian_; }
+  [[nodiscard]] SharedReads& reads() { return reads_; }
+  // A client may need the cycles to send a stop, so they wait behind no other read.
+  [[nodiscard]] SharedReads& cycle_reads() { return cycle_reads_; }
   [[nodiscard]] Broadcast& stream() { return stream_; }
 
  private:
   void on_report(NodeId replica, const Report& report, ArrayTime sent, LocalTime arrived);
+  void publish(Snapshot seen);
   [[nodiscard]] GatewayStates gateway_states() const;
 
   Gateway& gateway_;
@@ -77,6 +82,9 @@ class Monitoring {
   LatestSignals signals_;
   EventExtractor extractor_;
   Historian historian_;
+  SharedReads reads_{loop_};
+  SharedReads cycle_reads_{loop_};
+  Worker frame_writer_{loop_};
 };
 
 }  // namespace tidal::gateway

@@ -32,10 +32,10 @@ Paths observed_paths(const ArrayView& array, const Schedule& schedule,
     const std::array machines{hosts[first], hosts[second], hosts[third],
                               schedule.units[turbine].turbine_address.ip};
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-      const std::optional<ReceivedReport>& received = array.replica(turbine, index);
-      if (!received || !array.is_fresh(received, now)) continue;
+      const ReportGist* report = array.fresh_gist(turbine, index, now);
+      if (report == nullptr) continue;
       for (std::size_t other = 0; other < machines.size(); ++other) {
-        add(machines[index], machines[other], received->report.links.silent_networks[other]);
+        add(machines[index], machines[other], report->links.silent_networks[other]);
       }
     }
   }

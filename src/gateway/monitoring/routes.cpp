@@ -81,29 +81,37 @@ void MonitoringRoutes::describe_schedule() {
 }
 
 void MonitoringRoutes::get_cycles(const Call& call) const {
-  Cycles cycles{array_.cycle_length(), array_.cycles(call.now),
-                array_.known_stops(every_turbine(array_.turbines()), call.now)};
+  monitoring_.cycle_reads().answer("cycles", call.respond, [this](LocalTime now) {
+    return json_response(to_json(cycles_at(now)));
+  });
+}
+
+Cycles MonitoringRoutes::cycles_at(LocalTime now) const {
+  Cycles cycles{array_.cycle_length(), array_.cycles(now),
+                array_.known_stops(every_turbine(array_.turbines()), now)};
   cycles.horizon_cycles = array_.horizon_cycles();
   for (const TurbineId turbine : array_.numbers().in_service()) {
     const auto is_heard = [&](ReplicaIndex index) {
-      return array_.is_fresh(array_.replica(turbine, index), call.now) &&
+      return array_.fresh_gist(turbine, index, now) != nullptr &&
              monitoring_.check_that_it_answers(NodeId::replica(turbine, index));
     };
     // It takes two replicas' answers to know that an order is saved.
     const std::array heard{is_heard(0), is_heard(1), is_heard(2)};
     if (std::ranges::count(heard, true) < 2) cycles.unheard.push_back(turbine);
   }
-  call.respond(json_response(to_json(cycles)));
+  return cycles;
 }
 
 void MonitoringRoutes::get_summary(const Call& call) const {
-  call.respond(json_response(to_json(array_.summary(call.now))));
+  monitoring_.reads().answer("summary", call.respond, [this](LocalTime now) {
+    return json_response(to_json(array_.summary(now)));
+  });
 }
 
 void MonitoringRoutes::get_status(const Call& call) {
-  HttpResponse response = json_response({});
-  response.body = status_.json(call.now, monitoring_.networks());
-  call.respond(std::move(response));
+  monitoring_.reads().answer("status", call.respond, [this](LocalTime now) {
+    return json_response_of(status_.json(now, monitoring_.networks()));
+  });
 }
 
 void MonitoringRoutes::get_turbine(const Call& call) const {
@@ -120,7 +128,9 @@ void MonitoringRoutes::get_turbine(const Call& call) const {
 }
 
 void MonitoringRoutes::get_cluster(const Call& call) const {
-  call.respond(json_response(monitoring_.cluster_json()));
+  monitoring_.reads().answer("cluster", call.respond, [this](LocalTime) {
+    return json_response(monitoring_.cluster_json());
+  });
 }
 
 void MonitoringRoutes::get_names(const Call& call) const {

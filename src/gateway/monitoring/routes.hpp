@@ -20,6 +20,7 @@ class MonitoringRoutes {
 
  private:
   void get_cycles(const Call& call) const;
+  [[nodiscard]] Cycles cycles_at(LocalTime now) const;
   void get_summary(const Call& call) const;
   void get_status(const Call& call);
   void get_turbine(const Call& call) const;

@@ -10,7 +10,7 @@
 namespace tidal::gateway {
 namespace {
 
-using Reports = std::array<const Report*, replicas_per_unit>;
+using Reports = std::array<const ReportGist*, replicas_per_unit>;
 using Json = nlohmann::ordered_json;
 using ClockOffsets = std::vector<Duration>;
 
@@ -19,22 +19,21 @@ using ClockOffsets = std::vector<Duration>;
 Reports fresh_reports(const ArrayView& array, TurbineId turbine, LocalTime now) {
   Reports reports{};
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    const std::optional<ReceivedReport>& received = array.replica(turbine, index);
-    if (received && array.is_fresh(received, now)) reports[index] = &received->report;
+    reports[index] = array.fresh_gist(turbine, index, now);
   }
   return reports;
 }
 
 ReplicaHealth health_of(ReplicaIndex index, const Reports& reports) {
   if (reports == Reports{}) return ReplicaHealth::unknown;
-  const Report* newest = nullptr;
-  for (const Report* report : reports) {
+  const ReportGist* newest = nullptr;
+  for (const ReportGist* report : reports) {
     if (report == nullptr || !report->reintegrated) continue;
     if (newest == nullptr || report->decided > newest->decided) newest = report;
   }
-  const Report* own = reports[index];
+  const ReportGist* own = reports[index];
   if (newest == nullptr) return own == nullptr ? ReplicaHealth::down : ReplicaHealth::waiting;
-  if (newest->membership.members[index].present) return ReplicaHealth::serving;
+  if (newest->present[index]) return ReplicaHealth::serving;
   return own != nullptr && !own->synchronized ? ReplicaHealth::unsynchronized : ReplicaHealth::down;
 }
 
@@ -45,8 +44,16 @@ void count_replica(HostSnapshot& host, ReplicaIndex index, const TurbineView& tu
   if (leader_of(turbine) == index) ++host.leaders;
 }
 
-void count_report(HostSnapshot& host, const Report& report) {
-  host.builds.insert(report.build);
+// The whole report is read only for a build that the set lacks.
+void add_build(std::set<Build>& builds, const ReportGist& gist,
+               const std::optional<ReceivedReport>& received) {
+  const auto is_its = [&](const Build& one) {
+    return gist.build == std::pair{one.release, one.id};
+  };
+  if (std::ranges::none_of(builds, is_its) && received) builds.insert(received->report.build);
+}
+
+void count_report(HostSnapshot& host, const ReportGist& report) {
   if (report.disk_failing) ++host.failing_disks;
   host.is_losing_records = host.is_losing_records || report.losing_records;
   const LaneLoad before = host.busiest_lane.value_or(LaneLoad{});
@@ -215,9 +222,11 @@ Snapshot take_snapshot(const ArrayView& array, const Schedule& schedule, LocalTi
       count_replica(host, index, turbine);
       if (reports[index] == nullptr) continue;
       count_report(host, *reports[index]);
+      add_build(host.builds, *reports[index], array.replica(id, index));
       if (const Format format = reports[index]->turbine_format)
         snapshot.turbine_formats.insert(format);
-      if (turbine.healthy[index]) snapshot.healthy_builds.insert(reports[index]->build);
+      if (turbine.healthy[index])
+        add_build(snapshot.healthy_builds, *reports[index], array.replica(id, index));
     }
   }
   add_host_states(snapshot, schedule, is_reachable, is_running);

@@ -22,31 +22,22 @@ using View = const TurbineView&;
 
 constexpr Duration status_lifetime = 50ms;  // half a report period
 
-// The whole array is written many times a second on the thread that answers setpoints, so it is
-// formatted directly, without a JSON tree. It holds only numbers and fixed names, so nothing needs
-// escaping.
+constexpr std::size_t section_turbines = 100;
+
 template <typename... Values>
-void put(std::string& text, fmt::format_string<Values...> format, Values&&... values) {
-  fmt::format_to(std::back_inserter(text), format, std::forward<Values>(values)...);
+void put(JsonText& text, fmt::format_string<Values...> format, Values&&... values) {
+  text += fmt::format(format, std::forward<Values>(values)...);
 }
 
-// For the fields that every turbine has. This is several times faster than `put`.
+// For the fields that every turbine has. This is ten times faster than `put`.
 template <typename Value>
-void put_field(std::string& text, std::string_view name, const Value& value) {
-  text.append(R"(,")").append(name).append(R"(":)");
-  if constexpr (std::is_same_v<Value, bool>) {
-    text += value ? "true" : "false";
-  } else if constexpr (std::is_integral_v<Value>) {
-    const fmt::format_int digits{value};
-    text.append(digits.data(), digits.size());
-  } else {
-    text += '"';
-    text += value;
-    text += '"';
-  }
+[[gnu::always_inline]] inline void put_field(JsonText& text, std::string_view name,
+                                             const Value& value) {
+  text.append(R"(,")", name, R"(":)");
+  text.append_value(value);
 }
 
-void put_setpoints(std::string& text, const VersionedSetpoints& versioned) {
+void put_setpoints(JsonText& text, const VersionedSetpoints& versioned) {
   put_field(text, "formation", versioned.version.generation.value);
   put_field(text, "revision", versioned.version.revision.value);
   if (versioned.generation_id != GenerationId{}) {
@@ -57,7 +48,7 @@ void put_setpoints(std::string& text, const VersionedSetpoints& versioned) {
   });
 }
 
-void put_measurements(std::string& text, const Sample& sample) {
+void put_measurements(JsonText& text, const Sample& sample) {
   const Sensors& sensors = sample.sensors;
   put_field(text, "flow_mm_s", sensors.flow_mm_s);
   put_field(text, "speed_urad_s", sensors.rotor_speed_urad_s);
@@ -84,8 +75,20 @@ std::string export_json(const ExportStatus& status) {
                      text(status.limit_w), text(status.target_w));
 }
 
-void put_locks(std::string& text, TurbineId turbine, const TurbineView& view,
-               const LockTable& locks) {
+// A law's name takes a search, and neighbours nearly always have the same law.
+class LawNames {
+ public:
+  const std::string& of(Hash law) {
+    if (std::exchange(law_, law) != law || name_.empty()) name_ = law_name(law);
+    return name_;
+  }
+
+ private:
+  Hash law_{};
+  std::string name_;
+};
+
+void put_locks(JsonText& text, TurbineId turbine, const TurbineView& view, const LockTable& locks) {
   const auto put_list = [&](const char* name, const std::set<LockId>& ids) {
     if (!ids.empty()) put(text, R"(,"{}":{})", name, locks.json(turbine, view, ids).dump());
   };
@@ -95,8 +98,7 @@ void put_locks(std::string& text, TurbineId turbine, const TurbineView& view,
 }
 
 // Why a unit is held after its cold start.
-void put_waits(std::string& text, TurbineId turbine, const TurbineView& view,
-               const LockTable* locks) {
+void put_waits(JsonText& text, TurbineId turbine, const TurbineView& view, const LockTable* locks) {
   if (!view.awaits_locks) return;
   text += R"(,"awaits_locks":true)";
   if (view.awaits_export_limit) text += R"(,"awaits_export_limit":true)";
@@ -117,9 +119,10 @@ void put_waits(std::string& text, TurbineId turbine, const TurbineView& view,
 }
 
 // Leaves the object open.
-void put_turbine(std::string& text, TurbineId turbine, const TurbineView& view,
-                 const LockTable* locks) {
-  text.append(R"({"turbine":)").append(fmt::format_int{turbine}.c_str());
+void put_turbine(JsonText& text, TurbineId turbine, const TurbineView& view, const LockTable* locks,
+                 LawNames& law_names) {
+  text += R"({"turbine":)";
+  text.append_value(turbine);
   put_field(text, "state", name_of(view.state));
   put_field(text, "condition", name_of(view.condition));
   put_field(text, "whole_replicas", view.reintegrated_replicas);
@@ -141,7 +144,7 @@ void put_turbine(std::string& text, TurbineId turbine, const TurbineView& view,
   if (view.is_measured() && view.earlier_cause) {
     put_field(text, "earlier_cause", name_of(*view.earlier_cause));
   }
-  if (view.law != Hash{}) put_field(text, "law", law_name(view.law));
+  if (view.law != Hash{}) put_field(text, "law", law_names.of(view.law));
   if (view.law_fault != LawFault::none) put_field(text, "law_fault", name_of(view.law_fault));
   if (view.restarts) put_field(text, "restarts", *view.restarts);
   if (const std::uint32_t made = view.last_automatic_restart.number; made > 0)
@@ -155,7 +158,7 @@ void put_turbine(std::string& text, TurbineId turbine, const TurbineView& view,
   }
 }
 
-void put_report(std::string& text, const Report& report) {
+void put_report(JsonText& text, const Report& report) {
   put(text, R"(,"role":"{}","whole":{},"hold":"{}","epoch":{},"decided_cycle":{},"hash":"{:016x}")",
       name_of(report.role), report.reintegrated, name_of(report.blocked_by), report.epoch.value,
       report.decided.value, static_cast<std::uint64_t>(report.hash));
@@ -166,7 +169,7 @@ void put_report(std::string& text, const Report& report) {
 }
 
 // A type's name needs no escaping, as the config allows only plain letters.
-void put_types(std::string& text, const Summary& summary) {
+void put_types(JsonText& text, const Summary& summary) {
   const TurbineTypes none;
   const TurbineTypes& types = summary.types ? *summary.types : none;
   text += R"("types":[)";
@@ -180,11 +183,11 @@ void put_types(std::string& text, const Summary& summary) {
         type.name, type.ratings.power_w, type.ratings.speed_urad_s,
         type.ratings.lowest_speed_urad_s, type.ratings.cut_out_m_s);
     for (const auto& [first, last] : rows) put(text, R"({{"first":{},"last":{}}},)", first, last);
-    text.back() = ']';
+    text.close_with(']');
     text += "},";
   }
-  if (text.back() == ',') text.pop_back();
-  text += "],";
+  text.close_with(']');
+  text += ',';
 }
 
 // Of each type, only what a summary says.
@@ -205,65 +208,59 @@ TurbineTypes types_in(const nlohmann::json& listed, const Ratings& widest) {
   return types;
 }
 
-bool always(View /*turbine*/) { return true; }
-bool has_setpoints(View turbine) { return turbine.has_setpoints; }
+// The columns of a frame. They grow side by side, so that each turbine's view is read only once.
+class FrameColumns {
+ public:
+  void add(View turbine) {
+    next_ = 0;
+    const auto when = [](bool is_known, auto value) {
+      return is_known ? std::optional{value} : std::nullopt;
+    };
+    const bool is_set = turbine.has_setpoints;
+    const VersionedSetpoints& newest = turbine.newest;
+    const ShownReadings shown{turbine};
+    add("state", name_of(turbine.state));
+    add("condition", name_of(turbine.condition));
+    add("age_ms", when(turbine.age.has_value(), turbine.age.value_or(0ns) / 1ms));
+    add("whole_replicas", turbine.reintegrated_replicas);
+    add("leader", leader_of(turbine));
+    add("mode", when(turbine.mode.has_value(), name_of(turbine.mode.value_or(Mode{}))));
+    add("flow_mm_s", shown.flow_mm_s);
+    add("speed_urad_s", shown.speed_urad_s);
+    add("pitch_mdeg", shown.pitch_mdeg);
+    add("power_w", shown.power_w);
+    add("export_share_w", is_set ? export_share_of(turbine) : std::nullopt);
+    add("export_cap_w", is_set ? export_cap_of(turbine) : std::nullopt);
+    add("formation", when(is_set, newest.version.generation.value));
+    add("revision", when(is_set, newest.version.revision.value));
+    add("generation",
+        when(is_set && newest.generation_id != GenerationId{}, text_of(newest.generation_id)));
+    for_each_setpoint([&](const char* name, auto in_setpoints, auto... /*rest*/) {
+      add(name, when(is_set, newest.setpoints.*in_setpoints));
+    });
+  }
 
-std::string column(const Snapshot& snapshot, std::string_view name, auto is_known, auto value_of) {
-  std::string text = fmt::format(R"("{}":[)", name);
-  for (View turbine : snapshot.turbines) {
-    if (!is_known(turbine)) {
-      text += "null,";
-    } else if constexpr (std::is_enum_v<decltype(value_of(turbine))>) {
-      text.append(R"(")").append(name_of(value_of(turbine))).append(R"(",)");
-    } else {
-      text.append(fmt::to_string(value_of(turbine))) += ',';
+  void append_to(JsonText& text) {
+    for (JsonText& column : columns_) {
+      column.close_with(']');
+      text.append(column.view(), ",");
     }
   }
-  text.back() = ']';
-  return text;
-}
 
-std::vector<std::string> columns_of(const Snapshot& snapshot) {
-  const auto sensor = [&](std::string_view name, auto field) {
-    const auto reading = [=](View it) { return ShownReadings{it}.*field; };
-    return column(snapshot, name, reading, [=](View it) { return reading(it).value_or(0); });
-  };
-  const auto version = [&](std::string_view name, auto field) {
-    return column(snapshot, name, has_setpoints,
-                  [=](View it) { return (it.newest.version.*field).value; });
-  };
-  const auto watts = [&](std::string_view name, auto value_of) {
-    return column(
-        snapshot, name, [=](View it) { return has_setpoints(it) && value_of(it); },
-        [=](View it) { return value_of(it).value_or(0); });
-  };
-  std::vector columns{
-      column(snapshot, "state", always, [](View it) { return it.state; }),
-      column(snapshot, "condition", always, [](View it) { return it.condition; }),
-      column(snapshot, "age_ms", std::mem_fn(&TurbineView::age),
-             [](View it) { return it.age.value_or(0ns) / 1ms; }),
-      column(snapshot, "whole_replicas", always, [](View it) { return it.reintegrated_replicas; }),
-      column(snapshot, "leader", leader_of, [](View it) { return leader_of(it).value_or(0); }),
-      column(snapshot, "mode", std::mem_fn(&TurbineView::mode),
-             [](View it) { return it.mode.value_or(Mode{}); }),
-      sensor("flow_mm_s", &ShownReadings::flow_mm_s),
-      sensor("speed_urad_s", &ShownReadings::speed_urad_s),
-      sensor("pitch_mdeg", &ShownReadings::pitch_mdeg),
-      sensor("power_w", &ShownReadings::power_w),
-      watts("export_share_w", export_share_of),
-      watts("export_cap_w", export_cap_of),
-      version("formation", &Version::generation),
-      version("revision", &Version::revision),
-      column(
-          snapshot, "generation",
-          [](View it) { return has_setpoints(it) && it.newest.generation_id != GenerationId{}; },
-          [](View it) { return '"' + text_of(it.newest.generation_id) + '"'; }),
-  };
-  for_each_setpoint([&](const char* name, auto in_setpoints, auto... /*rest*/) {
-    columns.push_back(column(snapshot, name, has_setpoints,
-                             [=](View it) { return it.newest.setpoints.*in_setpoints; }));
-  });
-  return columns;
+ private:
+  void add(const char* name, const auto& value) {
+    if (next_ == columns_.size()) columns_.emplace_back().append(R"(")", name, R"(":[)");
+    JsonText& column = columns_[next_++];
+    column.append_value(value);
+    column += ',';
+  }
+
+  std::vector<JsonText> columns_;
+  std::size_t next_ = 0;
+};
+
+std::shared_ptr<const std::string> shared(std::string text) {
+  return std::make_shared<const std::string>(std::move(text));
 }
 
 }  // namespace
@@ -284,7 +281,8 @@ std::string to_json(const Cycles& cycles) {
 }
 
 std::string to_json(const Summary& summary) {
-  std::string text = fmt::format(
+  JsonText text;
+  put(text,
       R"({{"cycle":{},"cycle_us":{},"turbines":{},"commanded":{},"stopped":{},"stale":{},)"
       R"("whole_replicas":{},"drained_replicas":{},"power_w":{},"power_limit_w":{},)",
       summary.cycle.value, summary.cycle_length / 1us, summary.turbines, summary.commanded,
@@ -302,64 +300,58 @@ std::string to_json(const Summary& summary) {
     const auto state = static_cast<TurbineState>(number);
     put(text, R"("{}":{},)", name_of(state), summary.count(state));
   }
-  text.back() = '}';
-  return text + '}';
+  text.close_with('}');
+  text += '}';
+  return std::string{text.view()};
 }
 
-std::shared_ptr<const std::string> ArrayStatus::json(LocalTime now,
-                                                     const std::vector<NetworkHealth>& networks) {
-  const TurbineId turbines = array_.turbines();
-  if (lines_.size() != turbines || now - oldest_ >= status_lifetime) {
-    oldest_ = now;
-    summary_ = array_.empty_summary(now);
-    shown_.resize(turbines);
-    lines_.resize(turbines);
-    for (TurbineId turbine = 0; turbine < turbines; ++turbine) write_line(turbine, now);
-  } else if (updates_ != array_.setpoint_updates()) {
-    for (TurbineId turbine = 0; turbine < turbines; ++turbine) {
-      if (array_.last_update(turbine) <= updates_) continue;
-      summary_.add(shown_[turbine], -1);
-      write_line(turbine, now);
-    }
-    summary_.cycle = array_.clocks(now, {}).cycle;
-  } else {
-    return text_;
+TextPieces ArrayStatus::json(LocalTime now, const std::vector<NetworkHealth>& networks) {
+  const bool is_old = std::exchange(turbines_, array_.turbines()) != array_.turbines() ||
+                      now - oldest_ >= status_lifetime;
+  if (!is_old && updates_ == array_.setpoint_updates()) return text_;
+  if (is_old) oldest_ = now;
+  sections_.resize((turbines_ + section_turbines - 1) / section_turbines);
+  Summary summary = array_.empty_summary(now);
+  text_.assign(1, nullptr);
+  for (TurbineId first = 0; Section & section : sections_) {
+    const auto end =
+        static_cast<TurbineId>(std::min<std::size_t>(first + section_turbines, turbines_));
+    bool has_changed = is_old;
+    for (TurbineId id = first; id < end; ++id) has_changed |= array_.last_update(id) > updates_;
+    if (has_changed) section = section_of(first, end, now);
+    summary.add(section.summary);
+    text_.push_back(section.lines);
+    first = end;
   }
   updates_ = array_.setpoint_updates();
-  summary_.turbines = turbines - summary_.count(TurbineState::retired);
-  join_lines(networks);
+  text_.front() = shared(R"({"summary":)" + to_json(summary) + R"(,"turbines":[)");
+  text_.push_back(
+      shared(networks.empty() ? "]}" : R"(],"networks":)" + networks_json(networks).dump() + '}'));
+  if (length_of(text_) <= short_body_bytes) text_ = {shared(joined(text_))};
   return text_;
 }
 
-void ArrayStatus::write_line(TurbineId turbine, LocalTime now) {
-  shown_[turbine] = array_.turbine(turbine, now);
-  summary_.add(shown_[turbine]);
-  std::string& line = lines_[turbine];
-  line = turbine == 0 ? "\n" : ",\n";
-  put_turbine(line, turbine, shown_[turbine], locks_);
-  line += '}';
-}
-
-// The last text's memory is used again, unless that text is still being sent to a reader.
-void ArrayStatus::join_lines(const std::vector<NetworkHealth>& networks) {
-  if (text_.use_count() != 1) {
-    const std::size_t bytes = text_ ? text_->capacity() : 0;
-    text_ = std::make_shared<std::string>();
-    text_->reserve(bytes);
+ArrayStatus::Section ArrayStatus::section_of(TurbineId first, TurbineId end, LocalTime now) {
+  Section section;
+  LawNames law_names;
+  scratch_.clear();
+  for (TurbineId turbine = first; turbine < end; ++turbine) {
+    const TurbineView view = array_.turbine(turbine, now);
+    section.summary.add(view);
+    scratch_ += turbine == 0 ? "\n" : ",\n";
+    put_turbine(scratch_, turbine, view, locks_, law_names);
+    scratch_ += '}';
   }
-  std::string& text = *text_;
-  text.assign(R"({"summary":)").append(to_json(summary_)).append(R"(,"turbines":[)");
-  for (const std::string& line : lines_) text += line;
-  text += ']';
-  if (!networks.empty()) text += R"(,"networks":)" + networks_json(networks).dump();
-  text += '}';
+  section.lines = shared(std::string{scratch_.view()});
+  return section;
 }
 
 std::string turbine_json(const ArrayView& array, TurbineId turbine, const Schedule& schedule,
                          LocalTime now, const LockTable* locks) {
-  std::string text;
+  JsonText text;
+  LawNames law_names;
   const TurbineView view = array.turbine(turbine, now);
-  put_turbine(text, turbine, view, locks);
+  put_turbine(text, turbine, view, locks, law_names);
   put_field(text, "type", array.types().of(turbine).name);
   const UnitHosts replica_hosts = replica_hosts_of(turbine, view, schedule);
   text += R"(,"replicas":[)";
@@ -380,7 +372,7 @@ std::string turbine_json(const ArrayView& array, TurbineId turbine, const Schedu
     text += '}';
   }
   text += "]}";
-  return text;
+  return std::string{text.view()};
 }
 
 std::optional<Cycles> cycles_from(std::string_view json) try {
@@ -463,40 +455,54 @@ std::optional<Version> blocked_version_from(std::string_view turbine_json) try {
   return std::nullopt;
 }
 
+std::vector<TurbineId> locked_turbines(const Snapshot& snapshot, const LockTable* locks) {
+  std::vector<TurbineId> locked;
+  for (TurbineId id = 0; View turbine : snapshot.turbines) {
+    if (!(locks != nullptr ? locks->locks_at(id, turbine) : reported_locks(turbine)).empty())
+      locked.push_back(id);
+    ++id;
+  }
+  return locked;
+}
+
 std::string frame_json(const Snapshot& snapshot, std::string_view alarm_counts_json,
-                       const LockTable* locks) {
-  std::vector<std::string> stops;
+                       const std::optional<std::vector<TurbineId>>& locked) {
+  JsonText stops;
   std::vector<std::size_t> held;
   std::vector<std::size_t> stops_often;
-  std::vector<std::size_t> locked;
   std::vector<std::size_t> awaiting_locks;
+  FrameColumns columns;
   for (std::size_t id = 0; id < snapshot.turbines.size(); ++id) {
     View turbine = snapshot.turbines[id];
     const Latch& latch = turbine.sample.feedback.latch;
     if (turbine.is_measured() && latch.needs_restart()) {
-      std::string stop = fmt::format(R"({{"turbine":{},"since":{},"cause":"{}")", id,
-                                     latch.since.value, name_of(latch.cause));
-      if (turbine.earlier_cause) put_field(stop, "earlier_cause", name_of(*turbine.earlier_cause));
-      stops.push_back(stop + '}');
+      put(stops, R"({{"turbine":{},"since":{},"cause":"{}")", id, latch.since.value,
+          name_of(latch.cause));
+      if (turbine.earlier_cause) put_field(stops, "earlier_cause", name_of(*turbine.earlier_cause));
+      stops += "},";
     }
     if (turbine.blocked_by != ColdStartBlock::none) held.push_back(id);
     if (turbine.stops_often) stops_often.push_back(id);
-    const std::set<LockId> its_locks = locks != nullptr
-                                           ? locks->locks_at(static_cast<TurbineId>(id), turbine)
-                                           : reported_locks(turbine);
-    if (!its_locks.empty()) locked.push_back(id);
     if (turbine.awaits_locks) awaiting_locks.push_back(id);
+    columns.add(turbine);
   }
-  return fmt::format(R"({{"utc_ms":{},"export_limit":{},)"
-                     R"("summary":{},"power_limit_w":{},"flow_mm_s":{},"alarms":{},)"
-                     R"("stops":[{}],"held":[{}],"stops_often":[{}],"locked":[{}],)"
-                     R"("awaiting_locks":[{}],"turbines":{{{}}}}})",
-                     milliseconds_of(snapshot.clocks.utc), export_json(snapshot.export_limit),
-                     to_json(snapshot.summary), snapshot.summary.power_limit_w,
-                     snapshot.flow_mm_s ? std::to_string(*snapshot.flow_mm_s) : "null",
-                     alarm_counts_json, fmt::join(stops, ","), fmt::join(held, ","),
-                     fmt::join(stops_often, ","), fmt::join(locked, ","),
-                     fmt::join(awaiting_locks, ","), fmt::join(columns_of(snapshot), ","));
+  stops.close_with(']');
+  JsonText text;
+  put(text,
+      R"({{"utc_ms":{},"export_limit":{},)"
+      R"("summary":{},"power_limit_w":{},"flow_mm_s":{},"alarms":{},)"
+      R"("stops":[{},"held":[{}],"stops_often":[{}],"locked":[{}],)"
+      R"("awaiting_locks":[{}],"turbines":{{)",
+      milliseconds_of(snapshot.clocks.utc), export_json(snapshot.export_limit),
+      to_json(snapshot.summary), snapshot.summary.power_limit_w,
+      snapshot.flow_mm_s ? std::to_string(*snapshot.flow_mm_s) : "null", alarm_counts_json,
+      stops.view(), fmt::join(held, ","), fmt::join(stops_often, ","),
+      fmt::join(locked ? *locked : locked_turbines(snapshot, nullptr), ","),
+      fmt::join(awaiting_locks, ","));
+  columns.append_to(text);
+  text.close_with('}');
+  text += '}';
+  return std::string{text.view()};
 }
 
 }  // namespace tidal::gateway

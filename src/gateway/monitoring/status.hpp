@@ -9,7 +9,9 @@
 #include <string_view>
 
 #include "core/schedule/schedule.hpp"
+#include "gateway/http/messages.hpp"
 #include "gateway/link/array_view.hpp"
+#include "gateway/monitoring/json_text.hpp"
 #include "gateway/monitoring/snapshot.hpp"
 
 namespace tidal::gateway {
@@ -29,29 +31,32 @@ std::string to_json(const Cycles& cycles);
 std::string to_json(const Summary& summary);
 
 // The summary, and a line for each turbine. All readers share one text, which is written afresh
-// when it is old. But a reader must see at once a setpoint that has been acknowledged, so in
-// between the lines of the turbines whose setpoints have changed are written again, and only those.
+// when it is old. But a reader must see at once a setpoint that has been acknowledged. So the text
+// is kept in pieces, and in between only the pieces with changed setpoints are written again.
 class ArrayStatus {
  public:
   // Locks are left out unless their table is given.
   explicit ArrayStatus(const ArrayView& array, const LockTable* locks = nullptr)
       : array_(array), locks_(locks) {}
 
-  std::shared_ptr<const std::string> json(LocalTime now,
-                                          const std::vector<NetworkHealth>& networks = {});
+  TextPieces json(LocalTime now, const std::vector<NetworkHealth>& networks = {});
 
  private:
-  void write_line(TurbineId turbine, LocalTime now);
-  void join_lines(const std::vector<NetworkHealth>& networks);
+  struct Section {
+    std::shared_ptr<const std::string> lines;
+    Summary summary;  // of those
+  };
+
+  [[nodiscard]] Section section_of(TurbineId first, TurbineId end, LocalTime now);
 
   const ArrayView& array_;
   const LockTable* locks_;
-  std::vector<TurbineView> shown_;
-  std::vector<std::string> lines_;  // one for each of those
-  Summary summary_;                 // of those
-  LocalTime oldest_;                // when all were written
-  std::uint64_t updates_ = 0;       // the ArrayView::setpoint_updates that the lines include
-  std::shared_ptr<std::string> text_;
+  std::vector<Section> sections_;
+  TurbineId turbines_ = 0;
+  LocalTime oldest_;           // when all were written
+  std::uint64_t updates_ = 0;  // the ArrayView::setpoint_updates that the lines include
+  TextPieces text_;
+  JsonText scratch_;
 };
 
 // The turbine's line, and what each of its replicas reports.
@@ -65,9 +70,12 @@ std::optional<TurbineNumbers> numbers_from(std::string_view array_json);
 std::vector<Latch> latches_from(std::string_view array_json);
 std::optional<Version> blocked_version_from(std::string_view turbine_json);
 
+std::vector<TurbineId> locked_turbines(const Snapshot& snapshot, const LockTable* locks);
+
 // One frame of the live stream: the whole array in columns, which take a fifth of the bytes of
-// /api/v1/status. A value that is not current is null.
+// /api/v1/status. A value that is not current is null. By default, the locked turbines are those
+// that report a lock. Any thread may call this.
 std::string frame_json(const Snapshot& snapshot, std::string_view alarm_counts_json,
-                       const LockTable* locks = nullptr);
+                       const std::optional<std::vector<TurbineId>>& locked = {});
 
 }  // namespace tidal::gateway
