@@ -97,7 +97,9 @@ async function* eventsOf(body: ReadableStream<BufferSource>): AsyncGenerator<str
   for (let unfinished = ""; ;) {
     const { value, done } = await reader.read();
     if (done) return;
-    const lines = (unfinished + value).split("\n");
+    // A large farm's frame comes in many parts, and only the new part is searched.
+    const lines = value.split("\n");
+    lines[0] = unfinished + lines[0];
     unfinished = lines.pop()!;
     const last = lines.filter((line) => line.startsWith("data:")).at(-1);
     if (last) yield last.slice("data:".length);

@@ -14,6 +14,7 @@ import { Operate } from "../orders/Operate";
 import { Grid, type Cell } from "../parts/Grid";
 import { Choice, Figure, Mark, Panel } from "../parts/Panel";
 import { Plot, timesOf } from "../parts/Plot";
+import { Sheets, useSheet } from "../parts/Sheets";
 import { useAlarms } from "./AlarmsPage";
 
 export function ArrayPage() {
@@ -159,6 +160,10 @@ function cellOf(turbine: Turbine): Cell {
 
 function TurbineGrid() {
   const count = turbineCount.value;
+  const sheet = useSheet(count);
+  const shown = sheet
+    ? turbines.value.slice(sheet.first, sheet.first + sheet.size)
+    : turbines.value;
   const legend = (
     <ul class="legend" aria-label="Legend">
       <li>
@@ -186,12 +191,14 @@ function TurbineGrid() {
     </ul>
   );
   return (
-    <Panel title="Turbines" class="overview" tools={legend}>
+    <Panel title="Turbines" class={`overview ${sheet ? "in-sheets" : ""}`} tools={legend}>
+      {sheet && <Sheets {...sheet} />}
       <Grid
         label="Turbines"
         class={count <= few_turbines ? "roomy" : ""}
-        cells={turbines.value.map(cellOf)}
-        columns={columnsFor(count)}
+        cells={shown.map(cellOf)}
+        sheet={sheet}
+        columns={columnsFor(sheet?.size ?? count)}
         selected={selection.value}
         onSelect={select}
         onOpen={(id) => go("turbine", id)}

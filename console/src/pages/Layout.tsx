@@ -167,6 +167,7 @@ const shortcuts = {
     ["← ↑ ↓ →", "Select a neighbour"],
     ["Shift+→", "Extend the selection"],
     ["Ctrl+→", "Move without selecting"],
+    ["PgUp PgDn", "Previous or next sheet of a large farm"],
     ["Space", "Add or remove one"],
     ["Ctrl+A", "Select all turbines"],
     ["Enter", "Open the turbine"],

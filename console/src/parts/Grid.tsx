@@ -4,6 +4,7 @@ import type { ComponentChildren } from "preact";
 import { useEffect, useId, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { upTo } from "../format";
 import { shortcutOf } from "../navigation";
+import type { Sheet } from "./Sheets";
 
 export interface Cell {
   label: string;
@@ -20,12 +21,19 @@ interface Props {
   onSelect: (selected: ReadonlySet<number>) => void;
   multiple?: boolean;
   onOpen?: (index: number) => void;
+  /** If `cells` are only those from `first` on. All other numbers then count from the very first. */
+  sheet?: Sheet;
 }
 
+const totalOf = ({ sheet, cells }: Props) => sheet?.total ?? cells.length;
+const isShown = ({ sheet, cells }: Props, index: number) => !!cells[index - (sheet?.first ?? 0)];
+
 /** The cell that the keys act on, and the two ways to change the selection. */
-function useGridSelection({ selected, multiple, onSelect }: Props) {
+function useGridSelection(props: Props) {
+  const { selected, multiple, onSelect, sheet } = props;
   const [moved, setCursor] = useState<number>();
-  const cursor = (multiple ? moved : undefined) ?? [...selected][0] ?? 0;
+  const wanted = multiple && moved !== undefined ? [moved, ...selected] : [...selected];
+  const cursor = wanted.find((index) => isShown(props, index)) ?? sheet?.first ?? 0;
   const anchor = useRef(cursor);
 
   function toggle(index: number) {
@@ -36,6 +44,7 @@ function useGridSelection({ selected, multiple, onSelect }: Props) {
 
   function moveTo(index: number, mode: "select" | "extend" | "pass") {
     setCursor(index);
+    sheet?.turnTo(index);
     if (mode === "extend" && multiple) {
       const first = Math.min(index, anchor.current);
       return onSelect(new Set(upTo(Math.abs(index - anchor.current) + 1, first)));
@@ -59,21 +68,26 @@ const modeOf = (event: KeyboardEvent | PointerEvent) =>
   event.shiftKey ? "extend" : event.ctrlKey || event.metaKey ? "pass" : "select";
 
 function onKeyDown(event: KeyboardEvent, props: Props, { cursor, moveTo, toggle }: GridSelection) {
-  const { cells, columns, multiple, onOpen, onSelect } = props;
+  const { columns, multiple, onOpen, onSelect, sheet } = props;
+  const total = totalOf(props);
   const moves: Record<string, number> = {
     ArrowLeft: cursor - 1,
     ArrowRight: cursor + 1,
     ArrowUp: cursor - columns,
     ArrowDown: cursor + columns,
     Home: 0,
-    End: cells.length - 1,
+    End: total - 1,
+    ...(sheet && {
+      PageUp: cursor - sheet.size,
+      PageDown: Math.min(cursor + sheet.size, total - 1),
+    }),
   };
   const target = moves[event.key];
-  if (target !== undefined) moveTo(cells[target] ? target : cursor, modeOf(event));
+  if (target !== undefined) moveTo(target >= 0 && target < total ? target : cursor, modeOf(event));
   else if (event.key === " ") toggle(cursor);
   else if (event.key === "Enter") onOpen?.(cursor);
   else if (event.key === "Escape") onSelect(new Set());
-  else if (shortcutOf(event) === "Ctrl+A" && multiple) onSelect(new Set(upTo(cells.length)));
+  else if (shortcutOf(event) === "Ctrl+A" && multiple) onSelect(new Set(upTo(total)));
   else return;
   event.preventDefault();
 }
@@ -83,13 +97,13 @@ const indexAt = (event: Event) =>
 
 function onPointer(
   event: PointerEvent,
-  { cells }: Props,
+  props: Props,
   { cursor, moveTo, toggle, isDragging, pointedAt }: GridSelection,
 ) {
   const index = indexAt(event);
   // A finger that comes down may be about to scroll. It selects when it lifts without having done so.
   const selects = event.pointerType === "touch" ? event.type === "pointerup" : event.buttons === 1;
-  if (!cells[index] || !selects) return;
+  if (!isShown(props, index) || !selects) return;
   const mode = event.type === "pointerover" ? "extend" : modeOf(event);
   if (event.type === "pointerdown") isDragging.current = true;
   if (event.type === "pointerover" && (index === cursor || !isDragging.current)) return;
@@ -100,6 +114,7 @@ function onPointer(
 
 export function Grid(props: Props) {
   const { label, cells, columns, selected, multiple, onOpen } = props;
+  const first = props.sheet?.first ?? 0;
   const id = useId();
   const selection = useGridSelection(props);
   const { cursor } = selection;
@@ -144,13 +159,13 @@ export function Grid(props: Props) {
       onPointerDown={(event) => onPointer(event, props, selection)}
       onPointerUp={(event) => onPointer(event, props, selection)}
       onPointerOver={(event) => onPointer(event, props, selection)}
-      onDblClick={(event) => cells[indexAt(event)] && onOpen?.(indexAt(event))}
+      onDblClick={(event) => isShown(props, indexAt(event)) && onOpen?.(indexAt(event))}
     >
       {upTo(Math.ceil(cells.length / columns)).map((row) => (
         <div role="row">
           {cells
             .slice(row * columns, (row + 1) * columns)
-            .map((cell, column) => drawn(cell, row * columns + column))}
+            .map((cell, column) => drawn(cell, first + row * columns + column))}
         </div>
       ))}
     </div>
