@@ -515,7 +515,7 @@ bool ArrayView::has_caught_up(TurbineId turbine, LocalTime time, LocalTime now) 
     return true;
   }
   if (unit.newest_reported && now - unit.newest_sent < stale_after()) return false;
-  return std::ranges::none_of(unit.gists, [&](const auto& gist) {
+  return std::ranges::none_of(unit.gists, [&](const std::optional<ReportGist>& gist) {
     return is_fresh(gist, now) && (gist->sent < time || gist->is_deciding);
   });
 }
@@ -582,12 +582,14 @@ Cycle ArrayView::median_cycle(LocalTime now) const {
 }
 
 bool ArrayView::is_reporting(const UnitRecord& unit, LocalTime now) const {
-  return std::ranges::any_of(unit.gists, [&](const auto& gist) { return is_fresh(gist, now); });
+  return std::ranges::any_of(
+      unit.gists, [&](const std::optional<ReportGist>& gist) { return is_fresh(gist, now); });
 }
 
 bool ArrayView::is_reporting_decisions(const UnitRecord& unit, LocalTime now) const {
-  return std::ranges::any_of(
-      unit.gists, [&](const auto& gist) { return is_fresh(gist, now) && gist->is_deciding; });
+  return std::ranges::any_of(unit.gists, [&](const std::optional<ReportGist>& gist) {
+    return is_fresh(gist, now) && gist->is_deciding;
+  });
 }
 
 Cycle ArrayView::cycle_of(TurbineId turbine, LocalTime now) const {
