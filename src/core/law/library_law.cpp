@@ -170,7 +170,14 @@ struct LibraryLaw::LibraryRun {
   }
 };
 
-LawStep LibraryLaw::step(const LawInput& given) {
+LawStep LibraryLaw::step(const LawInput& input) {
+  const LawMemory before = memory_;
+  const LawStep result = try_step(input);
+  if (result.is_put_aside) memory_ = before;
+  return result;
+}
+
+LawStep LibraryLaw::try_step(const LawInput& given) {
   auto state = load<OverrideState, pitch_and_brake_bytes>(memory_);
   auto run = load<LibraryRun, run_at>(memory_);
   LawInput input = given;
@@ -193,10 +200,7 @@ LawStep LibraryLaw::step(const LawInput& given) {
     const DisconAnswer answer =
         generating ? regulate(run, input, state.pitch_deg) : end_run(run, input);
     lost_ = lost_ || answer.outcome.lost;
-    if (answer.has_failed() || lost_) {
-      reset();
-      return {{}, answer.outcome.fault, answer.outcome.cause, lost_};
-    }
+    if (answer.has_failed() || lost_) return give_up_step(answer.outcome);
     wanted = answer.demand;
     DisconDemand demand{command.pitch_mdeg / 1e3, static_cast<double>(command.torque_nm)};
     if (generating) {
@@ -225,6 +229,12 @@ LawStep LibraryLaw::step(const LawInput& given) {
   }
   if (has_individual_pitch(input.signals)) pitch_each_blade(command, wanted, input.signals);
   return {.actuation = command, .lost = lost_, .may_hold_stop = run.calls > 0};
+}
+
+LawStep LibraryLaw::give_up_step(const DisconOutcome& outcome) {
+  if (outcome.is_put_aside && !lost_) return {.is_put_aside = true};
+  reset();
+  return {{}, outcome.fault, outcome.cause, lost_};
 }
 
 DisconAnswer LibraryLaw::regulate(LibraryRun& run, const LawInput& input,
