@@ -4,9 +4,9 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-52 are open. Of those, 4 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+51 are open. Of those, 4 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
-## Open: tried, and not fixed in full (42)
+## Open: tried, and not fixed in full (41)
 
 **Starting, moving and maintaining**
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3, LISTED-38](noise-3.md))
@@ -49,7 +49,6 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - Near capacity, pauses of 50 ms latch turbines ([SCALE-3](scale-3.md))
 - Orders fail on a path that silently drops large datagrams ([SCALE-4](scale-4.md))
 - On busy cores, the last turbines of a station may never start ([SEED-8](seed-8.md))
-- Lanes that share a full core leave Linux less time than it demands ([SHED-2](shed-2.md))
 - A large group with many signals, or on a slow link, latches stops that the ride-through should cover ([SHOAL-2](shoal-2.md))
 - 400 turbines under ROSCO, which 3bddfc9d nearly carried, now stop without any fault ([TOLL-1](toll-1.md))
 - Five promises are weaker than in 793f886a, and are neither restored nor accepted ([WEAKER-1](weaker-1.md))
@@ -68,7 +67,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
 - The simulator's oracle flags an order that a power cut lost before it was saved ([WRACK-1](wrack-1.md))
 
-## Fixed (932)
+## Fixed (933)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -915,6 +914,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A host's return costs cycles on busy cores, where its absence cost none ([SEED-6](seed-6.md))
 - A second forced start, with the host of a move that the first gave up, loses a saved order ([SEED-7](seed-7.md))
 - A host that is short of CPU sheds low turbines too ([SHED-1](shed-1.md))
+- Lanes that share a full core leave Linux less time than it demands ([SHED-2](shed-2.md))
 - A turbine that gives 3% more than the law assumes never gets a lower export limit ([SHIFT-1](shift-1.md))
 - With house load, the farm stays well under a low export limit, and shares it unevenly ([SHIFT-2](shift-2.md))
 - Each export order makes a falling ramp skip 0.5% ([SHIFT-3](shift-3.md))

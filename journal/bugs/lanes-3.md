@@ -11,6 +11,6 @@ yield to such a replica, so it runs only once its lane sleeps.
 
 **Fix:** A demotion ends only when the replica has the priority that this demotion took.
 
-**Test:** `LaneGuardian.LeavesAReplicaItsFullPriorityIfItWasDemotedBothBeforeAndAfterItJoined`.
+**Test:** `ACycleThread.ThatSpinsDropsBelowAllOthersUntilItHasBeenModerateForAWhile`, since [the guardian is gone](../direct-sockets.md).
 
 **Cost:** None.

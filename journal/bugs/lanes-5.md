@@ -13,7 +13,7 @@ busy programs on its core.
 19 and 34 of about 13,700 cycles missed. Threads that run the cycle without that priority now also ask the kernel for short time
 slices, which left 1, 6 and 0.
 
-**Test:** `ALaneWithoutRealTimePriority.DoesNotHandItsCoreToABusyProgramAfterEachWake`. The short slices have none.
+**Test:** None, since [lanes are gone](../direct-sockets.md), and a controller does not yield after a wake. The short slices have none.
 
 **Cost:** Such a lane does not wait for one batch before it wakes the next, so an overload spares no turbine. Kernels before
 6.12 have no short slices.

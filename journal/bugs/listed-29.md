@@ -10,6 +10,6 @@
 
 **Fix:** `StartTimer` follows each replica and communication controller from every start to its first progress. A plain deadline would kill a start that is slow among 1,200 others. So it counts only polls at which the process is asleep or stopped, and the CPU time that it has used: ten seconds of either is a hang. Each start that is killed doubles that for the next.
 
-**Test:** `HangWatch.KillsAReplicaAndACommunicationControllerThatHangAsTheyStart` and `StartTimer.RingsForEachStartThatSleepsOrSpinsAndNotForOneThatAwaitsACoreOrADisk`.
+**Test:** `ControllerWatch.KillsAControllerThatHangsAsItStartsAndOneThatHangsLater` and `StartTimer.RingsForEachStartThatSleepsOrSpinsAndNotForOneThatAwaitsACoreOrADisk`.
 
 **Cost:** Four reads of /proc a second for each process that is starting. One that waits for a hung disk is left waiting, as its successor would wait too.

@@ -10,6 +10,6 @@
 
 **Fix:** Once a lane has had no turn for three slots, the guardian reads its replicas' CPU times, and demotes one that has taken half of that wait. With no supervisor, the kernel kills a replica that runs in real time for 25 cycles, and at least 250 ms, without sleeping (`RLIMIT_RTTIME`).
 
-**Test:** `LaneGuardian.DemotesAReplicaThatSpinsWhileItsMailboxSaysThatItSleeps` and `ARealTimeThread.ThatNeverSleepsIsKilledWithNoSupervisor`.
+**Test:** `ACycleThread.ThatSpinsDropsBelowAllOthersUntilItHasBeenModerateForAWhile` and `ARealTimeThread.ThatNeverSleepsIsKilledWithNoSupervisor`.
 
 **Cost:** A system call or two for each replica of a stalled lane, at growing intervals.

@@ -10,6 +10,6 @@
 
 **Fix:** That of SCALE-1. A lane now also tells each replica when its frames left, and the replica records a wait of over a slot. What a machine that withholds 18% of its CPU still costs is [NOISE-3](noise-3.md). Three audits of 400 turbines have [held since](../promise-check-runs.md#400-turbines-at-55a7e42a), one of them with seed 951101.
 
-**Test:** `CorePlan.HostsThatShareAllOfAMachineDoNotAllFallBackToOneCore`, `ALane.TellsAReplicaWhenItSentTheFramesOfItsLastWake` and `LatenessMeter.ReportsAPunctualWakeWhoseFramesItsLaneSentLate`.
+**Test:** `LatenessMeter.*`. [Lanes and fallback cores are gone](../direct-sockets.md), and a wake is timed after its frames have left.
 
 **Cost:** none

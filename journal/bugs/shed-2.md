@@ -1,6 +1,6 @@
 # SHED-2: Lanes that share a full core leave Linux less time than it demands
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** a trace of the scheduler, while fixing [SHED-1](shed-1.md).
 
@@ -8,10 +8,8 @@
 
 **Cause:** A lane rests for the end of each cycle only if it has itself been behind for three (src/core/link/lane_schedule.cpp). Meanwhile any other lane of the core runs on.
 
-**Fix:** In part. A lane that must rest tells the others of its core, through `WaitingLanes`, and they rest with it. With 290 turbines on hosts of one core, real-time threads took 98.2% of the core before, and 91.0, 90.9 and 92.7% after. With 170, 200, 230 and 260 they took 60, 70, 90 and 92%. Earlier, a rest of a tenth of each cycle, in place of a sixteenth, had left 2.4%, and was taken out.
+**Fix:** Lanes that rested together mended most of it, but not a core whose lanes all just kept up. [Lanes are gone](../direct-sockets.md). The supervisor now adds up its controllers' CPU time, and those beyond nine tenths of their cores run as ordinary threads (src/site/supervisor/cpu_budget.cpp). It does not count a library's time, or the controllers of another supervisor on the same cores.
 
-What remains is a core that is 95 to 100% busy while all its lanes keep up, so that none rests. That shows only in virtual time: real work varies, and no run above stayed in that band. To end it, the lanes would have to account for their core's idle time in every turn, and shed turbines that they can now serve where Linux's limit is off.
+**Test:** `CpuBudget.LeavesLinuxItsTwentiethThoughAllControllersJustKeepUp`, in place of the two tests of `LanesOnOneCore`.
 
-**Test:** `LanesOnOneCore.DISABLED_LeaveATwentiethOfItIdleThoughTheyJustKeepUp` shows what remains. `LanesOnOneCore.LeaveATwentiethOfItIdleThoughOnlyOneIsBehind` guards the rest.
-
-**Cost:** On a core with a lane that stays behind, even the lowest turbines may wait out the rest, a sixteenth of a cycle and up to a slot more. The time that Linux gets is taken from the highest.
+**Cost:** A host sheds from 90% of its cores, even where Linux's limit is off.
