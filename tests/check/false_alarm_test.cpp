@@ -62,6 +62,22 @@ TEST_F(NoFalseAlarm, ForARetryOfARequestThatAColdStartHadDropped) {
   EXPECT_EQ(broken(), "");
 }
 
+TEST_F(NoFalseAlarm, ForALawThatOverranAtOneReplicaWhichWasOutvoted) {
+  info.kind = RunKind::drill;
+  serve();
+  Stepped& alone = add(2, -5ms, record<Stepped>(110, 0));
+  add(2, -5ms, LawFailed{alone.hash, LawFault::overran});
+  serve(10);
+  EXPECT_GT(report().tally(PromiseId::p1).broken, 0) << "with the pair's digest, it must trip";
+  alone.digest = Hash{1};
+  EXPECT_EQ(report().tally(PromiseId::p1).broken, 0);
+  std::erase_if(entries, [](const Entry& entry) {
+    const auto* command = std::get_if<CommandRecord>(&entry.record);
+    return command != nullptr && command->cycle == Cycle{110};
+  });
+  EXPECT_EQ(report().tally(PromiseId::p1).broken, 0) << "in a cycle without a pair";
+}
+
 // A turbine whose clock is wrong may date a vote before the step that it comes from.
 TEST_F(NoFalseAlarm, ForAVoteOfAReplicaThatHasJustSynchronizedHoweverTheTurbineDatesIt) {
   add(0, -1ms, Event{cycle, EventKind::unsynchronized});

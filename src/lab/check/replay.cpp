@@ -198,12 +198,33 @@ bool is_repeatable(LawFault fault, bool is_of_library, RunKind run) {
   return fault != LawFault::diverged && fault != LawFault::missing;
 }
 
+// A step's name is the same at a replica that failed alone, but its digest is not. The unit's
+// digest is the pair's or, in a cycle without one, the last that two replicas computed.
+bool was_outvoted(const Recorded<LawFailed>& failure, const HistoryStep& step, const UnitRun& run) {
+  std::optional<Hash> own;
+  std::array<std::optional<Hash>, replicas_per_unit> last;
+  for (const Recorded<Stepped>& each : run.evidence.steps) {
+    if (each.hash != failure.step || each.index >= replicas_per_unit) continue;
+    last.at(each.index) = each.digest;
+    const bool is_writers = each.index == failure.index && each.host == failure.host;
+    if (is_writers && each.order < failure.order) own = each.digest;
+  }
+  if (!own) return false;
+  if (step.pair != nullptr) return own != step.pair->digest;
+  return std::ranges::any_of(last, [&](const std::optional<Hash>& digest) {
+    return digest && digest != own && std::ranges::count(last, digest) > 1;
+  });
+}
+
 // Any other fault of the law is taken on trust from the unit's records, except in the simulator,
 // where nothing is slow and every replica has the same laws.
-LawFault reported_fault(const UnitRun& run, const Stepped& step, const LawReplay& law,
+LawFault reported_fault(const UnitRun& run, const HistoryStep& decided, const LawReplay& law,
                         Findings& findings) {
+  const Stepped& step = *decided.record;
   const auto& records = run.evidence.law_faults;
-  const auto record = std::ranges::find(records, step.hash, &LawFailed::step);
+  const auto record = std::ranges::find_if(records, [&](const Recorded<LawFailed>& each) {
+    return each.step == step.hash && !was_outvoted(each, decided, run);
+  });
   if (record == records.end()) return LawFault::none;
   if (record->fault == LawFault::state_lost) {
     findings.expect(law.may_lose_state_in(step), PromiseId::p1, step.cycle,
@@ -261,7 +282,7 @@ class Expectations {
       const Stepped& record = *step.record;
       expect_sample(run, record.cycle, "decided", findings);
       by_step_.emplace(record.hash,
-                       state.step_to(record, reported_fault(run, record, state, findings)));
+                       state.step_to(record, reported_fault(run, step, state, findings)));
     }
     library_faults_.merge(state.library_faults());
   }
