@@ -12,6 +12,7 @@ tidal_tests(plant tidal_plant)
 tidal_tests(unit tidal_unit tidal_insider)
 
 tidal_tests(record tidal_record)
+tidal_tests(recording tidal_recording)
 tidal_tests(os tidal_shell)
 tidal_tests(site tidal_supervisor)
 

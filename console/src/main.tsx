@@ -17,6 +17,7 @@ import { ControlPage } from "./pages/ControlPage";
 import { EnergyPage } from "./pages/EnergyPage";
 import { Banner, Login, showHelp } from "./pages/Layout";
 import { LogbookPage } from "./pages/LogbookPage";
+import { RecordingsPage } from "./pages/RecordingsPage";
 import { StopPage } from "./pages/StopPage";
 import { TurbinePage } from "./pages/TurbinePage";
 import { ask, dismissAll, Prompts } from "./parts/Dialog";
@@ -41,12 +42,23 @@ function energyPage(named: string | undefined) {
   return named && id === undefined ? noSuchTurbine : <EnergyPage turbine={id} />;
 }
 
+/** The subject is a turbine's number, or the id of one of its recordings. */
+function recordingsPage(subject = "") {
+  const [number = "", cycle] = subject.split("-");
+  const turbine = /^\d+$/.test(number) ? Number(number) : turbineCount.value;
+  if (turbine >= turbineCount.value) return noSuchTurbine;
+  return <RecordingsPage key={turbine} turbine={turbine} id={cycle && subject} />;
+}
+
+const tabs: Record<string, string> = { stop: "alarms", recordings: "turbine" };
+
 const pages: Record<string, (subject: string | undefined) => preact.JSX.Element> = {
   array: () => <ArrayPage />,
   turbine: turbinePage,
   cluster: (host) => <ClusterPage host={hostCalled(host || "0") ?? -1} />,
   alarms: () => <AlarmsPage />,
   stop: (id = "") => <StopPage id={id} />,
+  recordings: recordingsPage,
   logbook: () => <LogbookPage />,
   audit: () => <AuditPage />,
   control: () => <ControlPage />,
@@ -100,7 +112,7 @@ function Console() {
   return (
     <>
       <Guard name="The banner">
-        <Banner page={page === "stop" ? "alarms" : page} />
+        <Banner page={tabs[page] ?? page} />
       </Guard>
       <main ref={main} tabIndex={-1}>
         <Guard name="This page" instead={onlyStop}>

@@ -30,6 +30,7 @@ class ScriptedArray {
     std::vector<Configuration> wanted;
     std::optional<Allowance> granted;  // the latest
     std::vector<Testimony> testimonies;
+    std::vector<RecordingWanted> recordings_wanted;
     std::vector<GenerationId> confirmations;  // the generations that it vouched for
   };
 
@@ -132,6 +133,8 @@ class ScriptedArray {
           receiver.wanted.push_back(change->wanted);
         } else if (const auto* grant = std::get_if<ExportAllowance>(&delivery.message)) {
           receiver.granted = grant->allowance;
+        } else if (const auto* wanted = std::get_if<RecordingWanted>(&delivery.message)) {
+          receiver.recordings_wanted.push_back(*wanted);
         } else if (const auto* testimony = std::get_if<Testimony>(&delivery.message)) {
           receiver.testimonies.push_back(*testimony);
           if (!testimony->objects && !testimony->keeps_held && !testimony->confirmation) {

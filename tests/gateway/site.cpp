@@ -81,7 +81,7 @@ std::shared_ptr<Site::Answered> Site::ask(int gateway, HttpRequest request) {
   machines.at(gateway).api->handle(request, [=](const HttpResponse& response) {
     *answered = {static_cast<unsigned>(response.status),
                  Json::parse(*response.body, nullptr, /*allow_exceptions=*/false), response};
-    if (request.method == "OPTIONS") return;
+    if (request.method == "OPTIONS" || response.content_type == "text/csv") return;
     EXPECT_THAT(schema_violations(request.method, request.target, answered->status, *response.body),
                 testing::IsEmpty())
         << request.method << ' ' << request.target;

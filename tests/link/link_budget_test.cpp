@@ -227,6 +227,57 @@ TEST(Reports, ThatDoNotFitGoFirstTheNextTime) {
   EXPECT_LE(std::ranges::max(received) - std::ranges::min(received), 1);
 }
 
+RecordingPart noisy_part(Random& random) {
+  RecordingPart part;
+  fill_at_random(part.content, recording_part_bytes, random);
+  return part;
+}
+
+TEST(LinkToAGateway, SendsRecordingsOnlyInWhatReportsLeave) {
+  const auto reports_and_parts = [](int parts_per_cycle) {
+    PlannedLink link{LinkedNodes::controller(0), LinkedNodes::gateway};
+    std::pair<std::size_t, std::size_t> arrived;
+    for (int cycle = 0; cycle < 500; ++cycle) {
+      Random noise{static_cast<std::uint64_t>(cycle)};
+      for (int part = 0; part < parts_per_cycle; ++part)
+        link.sender.post(first, noisy_part(link.random));
+      for (TurbineId unit = first; cycle % 10 == 0 && unit < first + units; ++unit) {
+        SignalReport report;
+        fill_at_random(report.latest.inputs, 120, noise);
+        link.sender.post(unit, report);
+      }
+      const std::vector<Row> rows = link.run_cycle();
+      arrived.first += units_with<SignalReport>(rows).size();
+      arrived.second += units_with<RecordingPart>(rows).size();
+    }
+    return arrived;
+  };
+  const auto [reports, parts] = reports_and_parts(20);
+  EXPECT_EQ(reports, 50 * units);
+  EXPECT_EQ(reports, reports_and_parts(0).first);
+  EXPECT_GT(parts, 100);
+}
+
+TEST_F(StationsLink, SendsRecordingsBesideSamplesButNoneWhileReplicasCatchUp) {
+  const auto parts_in_100_cycles = [&](int backlogs) {
+    std::size_t parts = 0;
+    for (int count = 0; count < 100; ++count) {
+      for (int part = 0; part < 20; ++part) sender.post(first, noisy_part(random));
+      post_bulk(first, backlogs);
+      post_samples();
+      const std::vector<Row> rows = run_cycle();
+      EXPECT_THAT(units_with<SampleFrame>(rows), SizeIs(units));
+      parts += units_with<RecordingPart>(rows).size();
+    }
+    return parts;
+  };
+  send_samples(5);
+  EXPECT_THAT(
+      parts_in_100_cycles(0),
+      testing::AllOf(testing::Ge(100), testing::Le(100 * budget().bytes / recording_part_bytes)));
+  EXPECT_EQ(parts_in_100_cycles(1), 0);
+}
+
 // A gateway that heard of no stop could restart none of the turbines.
 TEST(Reports, GetThroughThoughAnswersWouldUseUpTheBudget) {
   PlannedLink link{LinkedNodes::controller(0), LinkedNodes::gateway};

@@ -9,15 +9,9 @@ import tempfile
 import unittest
 from pathlib import Path
 
+from openfast_log import ROWS_PER_S, columns_of, skip_unless_installed
+
 BUILD, LAW, HERTZ = Path(sys.argv[1]), sys.argv[2], sys.argv[3]
-ROWS_PER_S = 10
-
-
-def columns_of(log):
-    lines = log.read_text().splitlines()
-    header = next(number for number, line in enumerate(lines) if line.startswith("Time"))
-    rows = [map(float, line.split()) for line in lines[header + 2 :]]
-    return dict(zip(lines[header].split(), zip(*rows)))
 
 
 def between(column, from_s, to_s):
@@ -60,7 +54,5 @@ class InOpenFast(unittest.TestCase):
             self.assertLess(abs(log["RotSpeed"][to_s * ROWS_PER_S]), 0.5)
 
 
-if not (BUILD / "openfast/rm1").exists():
-    print("SKIPPED: OpenFAST is not installed; with micromamba, run `make openfast`")
-    sys.exit(77)
+skip_unless_installed(BUILD)
 unittest.main(argv=sys.argv[:1])

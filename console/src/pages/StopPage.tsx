@@ -67,6 +67,7 @@ export function StopPage({ id }: { id: string }) {
             cycle {number(recording.since)}
           </span>
         )}
+        {recording && <a href={linkTo("recordings", id)}>Every cycle of 90 s</a>}
       </div>
       <Panel
         title="Recording, with the readings at the stop"

@@ -123,6 +123,7 @@ function Heading({ id, unit }: { id: number; unit?: Unit }) {
         {turbine.stop && unit?.earlier_cause && `; before that, ${stopCauses[unit.earlier_cause]}`}
       </span>
       {turbine.stop && <a href={linkTo("stop", `${id}-${turbine.stop.since}`)}>Recording</a>}
+      <a href={linkTo("recordings", id)}>Every cycle</a>
       {!turbine.stop && unit?.released_stops !== undefined && (
         <span class="marked muted" title="Since the turbine's interface started">
           {unit.stops_often && <Mark severity="medium" />}

@@ -17,7 +17,7 @@ export interface PlotProps {
   span: readonly [from: number, to: number];
   lines: readonly Line[];
   /** The scale shows at least this much, so that noise is not magnified. */
-  atLeast: readonly [least: number, most: number];
+  atLeast?: readonly [least: number, most: number];
   per: number;
   rules?: readonly number[];
   onCursor?: (index: number | undefined) => void;
@@ -89,7 +89,9 @@ function optionsFor(element: HTMLElement, latest: { current: PlotProps }): uPlot
     ...(isOrder && { dash: [rem / 3, rem / 4], paths: uPlot.paths.stepped!({ align: 1 }) }),
   });
   const range: uPlot.Range.Function = (_, least, most) => {
-    const [low, high] = latest.current.atLeast;
+    const { atLeast } = latest.current;
+    if (!atLeast) return uPlot.rangeNum(least ?? 0, most ?? 1, 0.1, true);
+    const [low, high] = atLeast;
     return [Math.min(low, least ?? low), Math.max(high, most ?? high)];
   };
   return {

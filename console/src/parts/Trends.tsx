@@ -69,16 +69,24 @@ function Trend(props: Props & { name: Signal; cursor?: number; onCursor: PlotPro
 }
 
 export function Trends(props: Props) {
-  const { span, strips, ticks, tickLabel } = props;
   const [cursor, setCursor] = useState<number>();
-  const share = (at: number) => `${(100 * (at - span[0])) / (span[1] - span[0])}%`;
-  const inSpan = (at: number) => at >= span[0] && at <= span[1];
-
   return (
     <div class="trends">
       {(Object.keys(signalsFor(ratingsOf(props.turbine))) as Signal[]).map((name) => (
         <Trend {...props} name={name} cursor={cursor} onCursor={setCursor} />
       ))}
+      <Strips {...props} />
+    </div>
+  );
+}
+
+/** And the axis below them. */
+export function Strips(props: Pick<Props, "span" | "strips" | "ticks" | "tickLabel">) {
+  const { span, strips, ticks, tickLabel } = props;
+  const share = (at: number) => `${(100 * (at - span[0])) / (span[1] - span[0])}%`;
+  const inSpan = (at: number) => at >= span[0] && at <= span[1];
+  return (
+    <>
       {strips.map(({ label, marks }) => (
         <div class="strip">
           <h3>{label}</h3>
@@ -104,6 +112,6 @@ export function Trends(props: Props) {
           ))}
         </div>
       </div>
-    </div>
+    </>
   );
 }

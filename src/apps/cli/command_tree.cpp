@@ -25,6 +25,7 @@ struct CommandGroup {
 std::vector<CommandGroup> command_groups() {
   return {
       {"Watch the farm", {"status", "alarms", "history", "stops", "report", "logbook"}},
+      {"Look at every cycle", {"recordings", "record", "trace"}},
       {"Run the farm",
        {"set", "curtail", "export-limit", "restart", "lock", "unlock", "locks", "confirm-locks"}},
       {"Log in, and manage access", {"login", "logout", "account", "token", "audit"}},

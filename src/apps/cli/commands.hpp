@@ -18,6 +18,7 @@ void add_site_commands(CLI::App& app);  // plan, init, doctor, keys
 void add_up_command(CLI::App& app);
 void add_host_command(CLI::App& app);         // and init-disk
 void add_monitoring_commands(CLI::App& app);  // status, alarms, history, stops
+void add_recording_commands(CLI::App& app);   // recordings, record, trace
 void add_shift_commands(CLI::App& app);       // logbook, webhook
 void add_order_commands(CLI::App& app);       // set, curtail, restart, parameters, and more
 void add_lock_commands(CLI::App& app);        // lock, unlock, locks

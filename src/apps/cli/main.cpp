@@ -32,6 +32,7 @@ int run_command_line(CLI::App& app, int argc, char** argv) {
   add_up_command(app);
   add_host_command(app);
   add_monitoring_commands(app);
+  add_recording_commands(app);
   add_shift_commands(app);
   add_report_command(app);
   add_order_commands(app);

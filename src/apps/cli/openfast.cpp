@@ -19,6 +19,7 @@ struct OpenFastFlags {
   std::string law;
   std::optional<std::string> input;
   std::vector<double> bandwidths_hz{0.5, 1, 2};
+  std::optional<double> control_lost_s;
   std::string out = "openfast-test";
 };
 
@@ -28,14 +29,15 @@ Actuation require_no_fault(const Actuation& actuation, LawFault fault, std::stri
                                name_of(fault), cause.empty() ? "" : ": ", cause));
 }
 
-lab::OpenFastRun run_built_in(const InstalledLaw& law, const Ratings& ratings,
+lab::OpenFastRun run_built_in(const OpenFastFlags& flags, const Ratings& ratings,
                               const lab::OpenFastFolders& folders) {
+  const InstalledLaw& law = os::installed_law(flags.law);
   LawMemory memory{};
   const auto step = [&](const LawInput& input) {
     const LawResult result = law.run(memory, input);
     return require_no_fault(result.actuation, result.fault, {});
   };
-  return lab::run_in_openfast(step, ratings, folders);
+  return lab::run_in_openfast(step, ratings, folders, flags.control_lost_s);
 }
 
 lab::OpenFastRun run_library(const OpenFastFlags& flags, const Ratings& ratings,
@@ -50,7 +52,7 @@ lab::OpenFastRun run_library(const OpenFastFlags& flags, const Ratings& ratings,
     if (result.lost) throw InputError("the library's process was ended or stalled; run it again");
     return require_no_fault(result.actuation, result.fault, result.cause);
   };
-  return lab::run_in_openfast(step, ratings, folders);
+  return lab::run_in_openfast(step, ratings, folders, flags.control_lost_s);
 } catch (const law::LibraryRefused& refusal) {
   throw InputError(fmt::format("{} does not start: {}", flags.law, refusal.what()));
 }
@@ -75,12 +77,15 @@ void try_in_openfast(const OpenFastFlags& flags) {
         os::program_folder() / "openfast", os::program_folder(),
         std::filesystem::path{flags.out} / fmt::format("{}-hz", bandwidth_hz)};
     show_progress("running OpenFAST", done++ / static_cast<double>(flags.bandwidths_hz.size()));
-    const lab::OpenFastRun run = flags.input
-                                     ? run_library(flags, ratings, folders)
-                                     : run_built_in(os::installed_law(flags.law), ratings, folders);
+    const lab::OpenFastRun run =
+        flags.input ? run_library(flags, ratings, folders) : run_built_in(flags, ratings, folders);
     clear_progress();
     write_text(folders.run / "tidal.csv", lab::csv_of(run));
     fmt::print("{}", lab::summary_of(run));
+    if (run.trip) {
+      write_text(folders.run / "recording.csv", run.recording);
+      fmt::print("  Its recording is {}.\n", (folders.run / "recording.csv").string());
+    }
     has_passed = has_passed && lab::has_passed(run);
   }
   fmt::print("Every cycle is in {}/*/tidal.csv, beside OpenFAST's own files.\n", flags.out);
@@ -100,6 +105,8 @@ void add_law_openfast(CLI::App& command) {
       ->type_name("HZ")
       ->delimiter(',')
       ->capture_default_str();
+  add_quantity_option(command, "--lose-control-at", flags->control_lost_s, {"s", 1, 175},
+                      "End with a safe stop, as when the replicas are lost");
   command.add_option("--out", flags->out, "Where the runs go")
       ->type_name("DIR")
       ->capture_default_str();

@@ -20,6 +20,7 @@
 #include "core/actuator/black_box.hpp"
 #include "core/actuator/cycle_lease.hpp"
 #include "core/actuator/lock_report.hpp"
+#include "core/actuator/recorder_tap.hpp"
 #include "core/actuator/sample_log.hpp"
 #include "core/actuator/station_unit.hpp"
 #include "core/clock/reserved_cycles.hpp"
@@ -128,6 +129,8 @@ class TurbineNode : public StationUnit {
 
   Object& object() { return object_; }
   BlackBox& black_box() { return black_box_; }  // for its shell to store
+  // Before the first wake. Without one, the turbine makes no recordings.
+  void set_recorder(RecorderTap& recorder) { recorder_ = &recorder; }
 
  private:
   // A sample that is sent later than this leaves the unit too little of the cycle.
@@ -159,6 +162,7 @@ class TurbineNode : public StationUnit {
   void advance_object(Cycle cycle, Cycle next_to_open);
   Sample open(Cycle cycle, const Moment& moment);
   void post(NodeLinks& node);
+  void post_recording_part(NodeLinks& node);
 
   Timetable timetable_;
   UnitLinks links_;
@@ -169,6 +173,7 @@ class TurbineNode : public StationUnit {
   LockReport lock_report_;
   SampleLog samples_;
   BlackBox black_box_;
+  RecorderTap* recorder_ = nullptr;
   TurbineLogEntries log_;
   bool losing_records_ = false;
   std::optional<std::uint64_t>
@@ -238,6 +243,8 @@ void TurbineNode<Object>::receive(Row& row, const Arrival& arrival, NodeLinks& n
       actuator_.receive(*vote->ballot, arrival_of(from, arrival), log_);
   } else if (const auto* stop = std::get_if<SafeStop>(&frame->message)) {
     actuator_.receive(*stop, arrival_of(from, arrival), log_);
+  } else if (const auto* wanted = std::get_if<RecordingWanted>(&frame->message)) {
+    if (recorder_ != nullptr) recorder_->ask({from, *wanted});
   } else if (const auto* leap = std::get_if<Leap>(&frame->message)) {
     if (leap->applies_in(arrival_of(from, arrival).cycle) &&
         timetable_.sanitized(leap->to) == leap->to) {
@@ -278,7 +285,17 @@ bool TurbineNode<Object>::advance(const Moment& moment, LocalTime due, NodeLinks
     advance_object(cycle, lease_.first_unused());
   }
   post(node);
+  post_recording_part(node);
   return sample_.has_value();
+}
+
+// One in a cycle at most, since the links of a group of one have no budget to hold them back.
+template <ControlledObject Object>
+void TurbineNode<Object>::post_recording_part(NodeLinks& node) {
+  Relayed<RecordingPart> answer;
+  if (recorder_ == nullptr || !recorder_->take(answer)) return;
+  const std::array to{links_.node_of(NodeId::replica(links_.unit(), answer.via))};
+  node.post(to, links_.unit(), links_.head(), answer.message);
 }
 
 // Every replica is sent the sample or, if there is none, only the time. Most are sent the same.
@@ -342,11 +359,15 @@ template <ControlledObject Object>
 void TurbineNode<Object>::record(const Sample& sample, bool had_majority) {
   const BlackBoxEntry entry{sample.cycle, sample.sensors, sample.feedback.hears,
                             actuator_.obeyed_in(sample.cycle), actuator_.feedback().latch};
+  const auto keep = [&](const SignalValues* signals) {
+    black_box_.record(entry, had_majority, signals);
+    if (recorder_ != nullptr) recorder_->add(entry, signals);
+  };
   const PackedMeasurements& inputs = samples_.frame().measurements;
-  if (inputs.empty()) return black_box_.record(entry, had_majority);
+  if (inputs.empty()) return keep(nullptr);
   const SignalValues signals{sample.cycle, inputs,
                              entry.command ? actuator_.further_outputs() : FurtherOutputs{}};
-  black_box_.record(entry, had_majority, &signals);
+  keep(&signals);
 }
 
 template <ControlledObject Object>

@@ -219,6 +219,9 @@ std::optional<FilledFrame> Channel::next_bulk(const Sending& sending, PayloadRoo
   if (credit_.allows(RowClass::transfer))
     frame = fill(RowClass::transfer, RowClass::report, sending, room);
   if (frame) ++transfer_frames_;
+  // `pace_backlogs` counts a round's frames, so none but backlogs may be among them.
+  if (!frame && !(is_from_station_ && transfer_frames_ > 0) && credit_.allows(RowClass::recording))
+    frame = fill(RowClass::recording, RowClass::recording, sending, room);
   if (!frame) end_turns(sending);
   return frame;
 }
@@ -279,7 +282,7 @@ void Channel::end_turns(const Sending& sending) {
     turn_ = waiting != turn_ ? waiting : static_cast<TurbineId>(turn_ + 1);
     turn_rounds_ = 0;
   }
-  for (const RowClass each : {RowClass::search, RowClass::transfer, RowClass::report})
+  for (RowClass each = RowClass::search; each <= RowClass::recording; each = after(each))
     drop(each, sending);
   has_begun_turns_ = has_urgent_backlog_ = false;
   rush_frames_ = 0;

@@ -36,6 +36,12 @@ void LinkCredit::refill(LocalTime now, double bulk_share) {
 
 bool LinkCredit::allows(RowClass row_class) const {
   if (budget_ == LinkBudget{} || row_class == RowClass::cyclic) return true;
+  if (row_class == RowClass::recording) {
+    // What earlier cycles have saved is for bursts of reports and for repairs.
+    const double earlier_cycles = saved_cycles_ - 1;
+    return std::min(bytes_, bulk_bytes_) > earlier_cycles * budget_.bytes &&
+           datagrams_ > earlier_cycles * budget_.datagrams;
+  }
   if (is_bulk(row_class) && bulk_bytes_ <= 0) return false;
   if (bytes_ > 0 && datagrams_ > 0) return true;
   const double cycles_for_a_frame = frame_bytes / budget_.bytes;

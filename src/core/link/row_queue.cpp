@@ -23,7 +23,8 @@ RowQueue::RowQueue(std::size_t units, bool may_grow)
 }
 
 bool RowQueue::make_room(const RowTraits& traits) {
-  const bool is_transfer = traits.row_class == RowClass::transfer;
+  const bool is_transfer =
+      traits.row_class == RowClass::transfer || traits.row_class == RowClass::recording;
   const auto share_of = [&](std::size_t all) { return is_transfer ? all / 3 * 2 : all; };
   const std::size_t bytes = used_bytes_ + image_room_bytes;
   if (!may_grow_ && (bytes > share_of(most_bytes_) || rows_.size() >= share_of(most_rows_)))

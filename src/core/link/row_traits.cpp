@@ -14,6 +14,7 @@ RowClass class_of(const Message& message) {
   if (is_any_of<Vote, Heartbeat, SampleFrame, SignalValues, SafeStop, Leap, TimeOnly>(message))
     return RowClass::cyclic;
   if (is_any_of<Report, SignalReport>(message)) return RowClass::report;
+  if (is_any_of<RecordingWanted, RecordingPart>(message)) return RowClass::recording;
   if (is_any_of<Backlog, CheckpointPart>(message)) return RowClass::transfer;
   if (is_any_of<DiskReport, MemberReport, BaseOffer>(message)) return RowClass::search;
   const auto* forwarded = std::get_if<ForwardedRequest>(&message);

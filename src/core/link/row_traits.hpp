@@ -15,8 +15,9 @@ enum class RowClass : std::uint8_t {
   search,    // for a base
   transfer,  // a backlog or a checkpoint
   report,
+  recording,  // bulk too, but it gets only credit that would otherwise go unused
 };
-inline constexpr std::size_t row_classes = static_cast<std::size_t>(RowClass::report) + 1;
+inline constexpr std::size_t row_classes = static_cast<std::size_t>(RowClass::recording) + 1;
 constexpr bool is_bulk(RowClass row_class) { return row_class >= RowClass::search; }
 
 // Of a row, or of all the rows of a frame.
@@ -39,7 +40,7 @@ struct RowTraits {
   }
 };
 
-inline constexpr RowTraits traits_of_no_rows{RowClass::report, true, false, true};
+inline constexpr RowTraits traits_of_no_rows{RowClass::recording, true, false, true};
 
 RowTraits traits_of(const Message& message);
 inline RowTraits traits_of(const SampleFrame& /*sample*/) { return {}; }

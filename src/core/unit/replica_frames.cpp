@@ -37,6 +37,19 @@ Order dated(Order order, Cycle sent) {
   return order;
 }
 
+// The replica keeps nothing of these, so it can pass them on whatever its state is.
+void relay_recordings(const Delivery& frame, const UnitLinks& links, NodeLinks& node) {
+  const auto post = [&](NodeId to) {
+    node.post(std::array{links.node_of(to)}, links.unit(), links.head(), frame.message);
+  };
+  const auto* wanted = std::get_if<RecordingWanted>(&frame.message);
+  if (wanted != nullptr && frame.from == NodeId::gateway(wanted->gateway))
+    post(NodeId::turbine(links.unit()));
+  const auto* part = std::get_if<RecordingPart>(&frame.message);
+  if (part != nullptr && frame.from.is_turbine() && part->gateway < limits::gateways)
+    post(NodeId::gateway(part->gateway));
+}
+
 Testimony dated(Testimony testimony, Cycle sent) {
   if (testimony.confirmation) testimony.confirmation = dated(*testimony.confirmation, sent);
   return testimony;
@@ -68,6 +81,7 @@ Voters Replica::receive(Row& row, const Arrival& arrival, SilentNetworks silent,
     reporter_.on_frame_from_unit(frame.from.index, silent);
     follow_lead(row);
   }
+  relay_recordings(frame, links_, node);
   const ArrayTime arrived = arrival.time + lead();
   if (frame.from.is_turbine()) return on_turbine_frame(frame, arrived);
   if (is_outdated(frame, topology_.timetable)) return {};
@@ -94,6 +108,7 @@ Voters Replica::on_turbine_frame(const Delivery& frame, ArrayTime arrived) {
   has_heard_turbine_ = true;
   // Until a turbine samples, its clock may step, and its frames then overtake each other.
   has_lost_frames_ |= frame.follows_gap && !is_turbine_waiting_;
+  if (std::holds_alternative<RecordingPart>(frame.message)) return {};
   if (const auto* values = std::get_if<SignalValues>(&frame.message)) {
     reporter_.on_recorded(*values);
     return {};

@@ -11,6 +11,7 @@
 #include "core/wire/keys.hpp"
 #include "core/wire/link_health.hpp"
 #include "core/wire/log.hpp"
+#include "core/wire/recording_messages.hpp"
 
 namespace tidal {
 
@@ -452,6 +453,6 @@ using Message =
                  CheckpointPart, ForwardedRequest, MemberReport, DiskReport, BaseOffer, Request,
                  ForceColdStart, Answer, Report, DrainOrder, SavedStop, Reconfiguration,
                  MissingReplicas, ExportAllowance, Testimony, SavedSeal, Leap, SignalValues,
-                 SignalReport, SpareReport, Recollection, RunCheck>;
+                 SignalReport, SpareReport, Recollection, RunCheck, RecordingWanted, RecordingPart>;
 
 }  // namespace tidal

@@ -238,6 +238,8 @@ void Gateway::read(const Delivery& delivery, LocalTime arrived, SilentNetworks s
     if (!view_.is_of_own_type(from, delivery.incarnation)) return;
     view_.observe(from.unit, signals->latest);
     if (signal_listener_) signal_listener_(from.unit, *signals);
+  } else if (const auto* part = std::get_if<RecordingPart>(&delivery.message)) {
+    if (part_listener_) part_listener_(from.unit, *part);
   } else if (const auto* answer = std::get_if<Answer>(&delivery.message)) {
     view_.observe(delivery.from.unit, answer->newest, arrived, answer->outcome == Outcome::on_disk,
                   arrived - send_times_.note(delivery, arrived));

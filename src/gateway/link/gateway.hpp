@@ -68,6 +68,12 @@ class Gateway {
   void set_listener(ReportListener listener) { listener_ = std::move(listener); }
   using SignalListener = std::function<void(TurbineId, const SignalReport&)>;
   void set_signal_listener(SignalListener listener) { signal_listener_ = std::move(listener); }
+  using PartListener = std::function<void(TurbineId, const RecordingPart&)>;
+  void set_part_listener(PartListener listener) { part_listener_ = std::move(listener); }
+  // Sends it once. The replica passes it on to its turbine.
+  void ask_for_recording(NodeId replica, const RecordingWanted& wanted) {
+    if (!view_.numbers().is_retired(replica.unit)) links_.post(replica, wanted);
+  }
 
   // Every submission finishes, at the latest after about two hundred cycles.
   Ticket submit(Submission submission, LocalTime now);
@@ -228,6 +234,7 @@ class Gateway {
   Ticket shares_ticket_;  // of its submission, whose result no caller waits for
   ReportListener listener_;
   SignalListener signal_listener_;
+  PartListener part_listener_;
   std::size_t share_;  // of a replica's queue of waiting requests
   LinkKey id_key_;
   std::array<std::uint64_t, 2> id_count_;  // the incarnation, and how many it has made

@@ -11,6 +11,7 @@
 #include "gateway/monitoring/signals.hpp"
 #include "gateway/orders/setpoints.hpp"
 #include "record/names.hpp"
+#include "recording/columns.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -44,19 +45,16 @@ constexpr std::array columns{"cycle",
                              "command_torque_nm",
                              "command_brake"};
 
-std::string_view outcome_of(const BlackBoxEntry& entry) {
-  if (entry.command) return entry.command->from_deputy ? "deputy" : "commanded";
-  return entry.latch.is_set() && entry.latch.since < entry.cycle ? "stopped" : "missed";
-}
-
 Json values_of(const BlackBoxEntry& entry) {
   std::vector<int> senders;
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     if (entry.hears[index]) senders.push_back(index);
   }
   const Sensors& sensors = entry.sensors;
-  Json values{entry.cycle.value,  outcome_of(entry), sensors.flow_mm_s, sensors.rotor_speed_urad_s,
-              sensors.pitch_mdeg, sensors.torque_nm, sensors.power_w,   senders};
+  Json values{entry.cycle.value,  recording::outcome_of(entry),
+              sensors.flow_mm_s,  sensors.rotor_speed_urad_s,
+              sensors.pitch_mdeg, sensors.torque_nm,
+              sensors.power_w,    senders};
   if (const auto& command = entry.command) {
     const StandardOutputs& actuation = command->actuation;
     values.insert(values.end(), {command->epoch.value, owner_of(command->epoch),
@@ -207,15 +205,19 @@ void record_stop(Database& database, TurbineId turbine, const Latch& latch,
                    describe(latch.reason, catalog), place.counted_from.count());
 }
 
-void record_black_box_entry(Database& database, TurbineId turbine, const BlackBoxEntry& entry) {
-  database.execute("INSERT OR IGNORE INTO moments VALUES (?, ?, ?)", turbine, entry.cycle.value,
-                   values_of(entry).dump());
+void BlackBoxTexts::add(const HistoryBatch& batch, const TurbineTypes& types) {
+  for (const auto& [turbine, entry] : batch.black_box)
+    entries_[turbine].emplace(entry.cycle, values_of(entry).dump());
+  for (const auto& [turbine, values] : batch.signals)
+    signals_[turbine].emplace(values.cycle,
+                              recorded_json(values, types.of(turbine).signals).dump());
 }
 
-void record_signals(Database& database, TurbineId turbine, const SignalValues& values,
-                    const SignalCatalog& catalog) {
-  database.execute("INSERT OR IGNORE INTO signals VALUES (?, ?, ?)", turbine, values.cycle.value,
-                   recorded_json(values, catalog).dump());
+void BlackBoxTexts::record(Database& database) {
+  for (auto& [turbine, texts] : entries_)
+    CyclePacks{database, "moment_packs"}.add(turbine, std::move(texts));
+  for (auto& [turbine, texts] : signals_)
+    CyclePacks{database, "signal_packs"}.add(turbine, std::move(texts));
 }
 
 Json read_recording(Database& database, TurbineId turbine, Cycle since, Duration cycle_length) {
@@ -224,11 +226,21 @@ Json read_recording(Database& database, TurbineId turbine, Cycle since, Duration
   const std::int64_t stopped = since - Cycle{};
   Json parts;
   for (const char* part : recording_parts) parts[part] = Json::array();
-  for (const auto& [text, signals] : database.query<std::string, std::string>(
-           "SELECT list, coalesce(fields, '{}') FROM moments LEFT JOIN signals "
-           "USING (turbine, cycle) WHERE turbine = ? AND cycle BETWEEN ? AND ? ORDER BY cycle",
-           turbine, stopped - dense - BlackBox::lead_in_entries * step,
-           stopped + dense + BlackBox::most_run_down_entries * step)) {
+  const Cycle first = since + -std::min(dense + BlackBox::lead_in_entries * step, stopped);
+  const Cycle last = since + (dense + BlackBox::most_run_down_entries * step);
+  // Earlier releases wrote a row for each cycle.
+  const auto read = [&](const char* packs, const char* column, const char* rows) {
+    TextsByCycle texts = CyclePacks{database, packs}.read(turbine, first, last);
+    for (const auto& [cycle, text] : database.query<std::uint64_t, std::string>(
+             fmt::format("SELECT cycle, {} FROM {} WHERE turbine = ? AND cycle BETWEEN ? AND ?",
+                         column, rows),
+             turbine, first.value, last.value)) {
+      texts.emplace(Cycle{cycle}, text);
+    }
+    return texts;
+  };
+  const TextsByCycle signals = read("signal_packs", "fields", "signals");
+  for (const auto& [cycle, text] : read("moment_packs", "list", "moments")) {
     const Json values = Json::parse(text);
     const std::int64_t offset = values.at(0).get<std::int64_t>() - stopped;
     // Other cycles than these are from the recording of another stop.
@@ -238,7 +250,7 @@ Json read_recording(Database& database, TurbineId turbine, Cycle since, Duration
     for (std::size_t position = 0; position < std::min(values.size(), columns.size()); ++position) {
       entry[columns.at(position)] = values[position];
     }
-    entry.update(Json::parse(signals));
+    if (signals.contains(cycle)) entry.update(Json::parse(signals.at(cycle)));
   }
   return parts;
 }

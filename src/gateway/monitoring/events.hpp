@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "core/wire/frames.hpp"
+#include "gateway/monitoring/cycle_packs.hpp"
 #include "gateway/monitoring/snapshot.hpp"
 #include "gateway/monitoring/timeline.hpp"
 #include "gateway/monitoring/trends.hpp"
@@ -55,13 +56,9 @@ struct EventQuery {
 nlohmann::ordered_json read_events(Database& database, const EventQuery& query,
                                    const Timeline& timeline, const ClockReadings& now);
 
-// After a safe stop, a turbine sends what it measured and was commanded in the cycles around the
-// stop, one BlackBoxEntry at a time. All of these are idempotent.
+// Idempotent.
 void record_stop(Database& database, TurbineId turbine, const Latch& latch,
                  const SignalCatalog& catalog, HistoryPlace place);
-void record_black_box_entry(Database& database, TurbineId turbine, const BlackBoxEntry& entry);
-void record_signals(Database& database, TurbineId turbine, const SignalValues& values,
-                    const SignalCatalog& catalog);
 
 // The `lead_in`, `cycles` and `run_down` of /api/v1/stops/{stop}.
 nlohmann::ordered_json read_recording(Database& database, TurbineId turbine, Cycle since,
@@ -86,6 +83,18 @@ struct HistoryBatch {
   std::map<TurbineId, UnitCount> units_apart{};
   std::map<TurbineId, UnitCount> units_heard{};
   std::shared_ptr<const TurbineTypes> types{};  // which name the signals
+};
+
+// After a safe stop, a turbine sends what it measured and was commanded in the cycles around the
+// stop, one BlackBoxEntry at a time. This gathers those of several batches, to be packed together.
+class BlackBoxTexts {
+ public:
+  void add(const HistoryBatch& batch, const TurbineTypes& types);
+  void record(Database& database);  // idempotent
+
+ private:
+  std::map<TurbineId, TextsByCycle> entries_;
+  std::map<TurbineId, TextsByCycle> signals_;
 };
 
 class EventExtractor {

@@ -15,7 +15,7 @@ using Json = History::Json;
 using std::chrono::floor;
 
 // Events are found by time, not by turbine, so that writing them touches few pages.
-constexpr std::array<std::string_view, 4> migrations{R"(
+constexpr std::array<std::string_view, 6> migrations{R"(
   CREATE TABLE trends (step INT, at INT, first INT, means BLOB, PRIMARY KEY (step, at, first));
   CREATE TABLE events (kind TEXT, at INT, turbine INT, cycle INT, details TEXT,
                        PRIMARY KEY (kind, at, turbine)) WITHOUT ROWID;
@@ -32,10 +32,17 @@ constexpr std::array<std::string_view, 4> migrations{R"(
                                                      R"(
   ALTER TABLE stops ADD COLUMN counted_from INT NOT NULL DEFAULT 0;
   CREATE TABLE unit_anchors (turbine INT, generation INT, cycle INT, at INT,
-                             PRIMARY KEY (turbine, generation)))"};
+                             PRIMARY KEY (turbine, generation)))",
+                                                     R"(
+  CREATE TABLE moment_packs (texts_so_far INTEGER PRIMARY KEY, turbine INT, first INT, last INT,
+                             cycles BLOB, texts BLOB);
+  CREATE TABLE signal_packs (texts_so_far INTEGER PRIMARY KEY, turbine INT, first INT, last INT,
+                             cycles BLOB, texts BLOB);
+  CREATE INDEX moment_packs_by_cycle ON moment_packs (turbine, last);
+  CREATE INDEX signal_packs_by_cycle ON signal_packs (turbine, last))", StoredRecordings::schema};
 
-constexpr std::int64_t stops_kept = 4'000;
-constexpr std::int64_t stops_kept_with_signals = 1'000;  // 64 signals take up to 600 kB for each
+constexpr std::int64_t fewest_stops_kept = 4'000;
+constexpr std::int64_t stops_kept_per_turbine = 4;
 constexpr std::int64_t stops_shown = 1'000;
 constexpr std::int64_t anchors_kept = 100'000;
 constexpr Duration pruning_period = 1min;
@@ -44,7 +51,9 @@ constexpr Duration sync_period = 10s;
 // The newest second may not be written yet, and must not pass for a gap.
 constexpr HistoryTime writing_lag = 300ms;
 
-void prune(Database& database) {
+void prune(Database& database, std::size_t turbines) {
+  const std::int64_t stops_kept =
+      std::max(fewest_stops_kept, stops_kept_per_turbine * static_cast<std::int64_t>(turbines));
   prune_trends(database);
   prune_events(database);
   const auto keep_newest = [&](const char* table, std::int64_t rows) {
@@ -53,8 +62,8 @@ void prune(Database& database) {
         rows);
   };
   keep_newest("stops", stops_kept);
-  keep_newest("moments", stops_kept * BlackBox::entries_per_stop);
-  keep_newest("signals", stops_kept_with_signals * BlackBox::entries_per_stop);
+  keep_newest("moment_packs", stops_kept * BlackBox::entries_per_stop);
+  keep_newest("signal_packs", stops_kept * BlackBox::entries_per_stop);
   keep_newest("anchors", anchors_kept);
   keep_newest("unit_anchors", anchors_kept);
 }
@@ -115,6 +124,7 @@ void History::write(std::vector<HistoryBatch> batches) {
   database.transaction([&] {
     timeline.record(heard, batches.back().last_cold_start);
     std::vector<std::vector<Readings>> snapshots;
+    BlackBoxTexts black_boxes;
     for (HistoryBatch& batch : batches) {
       if (batch.types) types_ = batch.types;
       snapshots.push_back(std::move(batch.readings));
@@ -123,20 +133,19 @@ void History::write(std::vector<HistoryBatch> batches) {
       }
       for (const auto& [turbine, latch] : batch.stops) {
         const HistoryPlace place = anchors.place_of_stop(turbine, latch.since, batch);
-        record_stop(database, turbine, latch, types_->of(turbine).signals, place);
+        const SignalCatalog& catalog = types_->of(turbine).signals;
+        if (recordings(now).await_stop(turbine, latch, catalog, place)) ++new_stops_;
+        record_stop(database, turbine, latch, catalog, place);
       }
-      for (const auto& [turbine, entry] : batch.black_box) {
-        record_black_box_entry(database, turbine, entry);
-      }
-      for (const auto& [turbine, values] : batch.signals) {
-        record_signals(database, turbine, values, types_->of(turbine).signals);
-      }
+      black_boxes.add(batch, *types_);
     }
+    black_boxes.record(database);
     anchors.record(batches.back());
     record_second(database, floor<Seconds>(timeline.present(now)), snapshots);
     if (now.local < prune_at_) return;
     prune_at_ = now.local + pruning_period;
-    prune(database);
+    prune(database, snapshots.back().size());
+    recordings(now).prune(snapshots.back().size());
   });
   const auto records_a_stop = [](const HistoryBatch& it) {
     return !it.stops.empty() || !it.black_box.empty();
@@ -209,6 +218,10 @@ Json History::select_stops(std::optional<TurbineId> turbine, std::optional<std::
     put_date(list.back(), timeline.utc_ms(HistoryTime{at}, now), is_dated);
   }
   return list;
+}
+
+StoredRecordings History::recordings(const ClockReadings& now) {
+  return {open(now).database, open(now).timeline, now};
 }
 
 Json History::time_of(Cycle cycle, const ClockReadings& now) {

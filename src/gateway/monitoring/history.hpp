@@ -9,6 +9,7 @@
 
 #include "gateway/http/event_loop.hpp"
 #include "gateway/monitoring/events.hpp"
+#include "gateway/monitoring/stored_recordings.hpp"
 #include "gateway/monitoring/timeline.hpp"
 #include "gateway/monitoring/unit_anchors.hpp"
 
@@ -36,6 +37,10 @@ class History {
   Json stops(std::optional<TurbineId> turbine, const ClockReadings& now);
   Json stop(TurbineId turbine, Cycle since, const ClockReadings& now);
   Json time_of(Cycle cycle, const ClockReadings& now);
+  StoredRecordings recordings(const ClockReadings& now);
+
+  // For any thread. It grows with each stop whose recording is then awaited.
+  [[nodiscard]] std::uint64_t new_stops() const { return new_stops_; }
 
  private:
   struct OpenFile {
@@ -57,6 +62,7 @@ class History {
   std::vector<HistoryBatch> unwritten_;  // all of one second
   LocalTime prune_at_;
   LocalTime sync_at_;
+  std::atomic<std::uint64_t> new_stops_ = 0;
 };
 
 // Runs History on a thread of its own, so that a slow, full or broken disk costs history and
@@ -69,6 +75,7 @@ class Historian {
 
   void record(HistoryBatch batch);
   [[nodiscard]] bool is_failing() const { return is_failing_; }
+  [[nodiscard]] std::uint64_t new_stops() const { return history_.new_stops(); }
 
   // Readers may fill only half of the queue, so that they cannot cause a gap in the record.
   [[nodiscard]] bool has_room_to_read() const { return worker_.backlog() < most_jobs / 2; }

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
-
 #include "config/describe.hpp"
 #include "gateway/http/fields.hpp"
 #include "gateway/http/known_parameters.hpp"
@@ -25,16 +23,6 @@ AlarmQuery::Show parse_show(const std::string& word) {
   if (word == "shelved") return AlarmQuery::Show::shelved;
   if (word == "all") return AlarmQuery::Show::all;
   throw InputError("show must be current, shelved or all");
-}
-
-// An id like 7-51234 is a turbine, and the cycle in which it stopped.
-std::optional<std::pair<TurbineId, Cycle>> parse_stop(std::string_view id) {
-  const char* end = id.data() + id.size();
-  std::pair<TurbineId, Cycle> stop;
-  const auto first = std::from_chars(id.data(), end, stop.first);
-  if (first.ec != std::errc{} || first.ptr == end || *first.ptr != '-') return std::nullopt;
-  const auto second = std::from_chars(first.ptr + 1, end, stop.second.value);
-  return second.ec == std::errc{} && second.ptr == end ? std::optional{stop} : std::nullopt;
 }
 
 HttpResponse no_such_stop() {
@@ -262,10 +250,10 @@ void MonitoringRoutes::get_stops(const Call& call) {
 void MonitoringRoutes::get_stop(const Call& call) {
   const std::string format = call.text("format").value_or("json");
   if (format != "json" && format != "csv") throw InputError("format must be json or csv");
-  const auto id = parse_stop(call.path.at("stop"));
+  const auto id = recording::parse_recording_id(call.path.at("stop"));
   if (!id) return call.respond(no_such_stop());
   answer_from_history(call, [id = *id, format, now = monitoring_.clocks()](History& history) {
-    const History::Json stop = history.stop(id.first, id.second, now);
+    const History::Json stop = history.stop(id.turbine, id.cycle, now);
     if (stop.is_null()) return no_such_stop();
     if (format == "json") return json_response(stop.dump());
     return text_response("text/csv", recording_csv(whole_recording(stop)));

@@ -3,6 +3,7 @@
 #include "gateway/monitoring/alarm_kinds.hpp"
 #include "record/input_health.hpp"
 #include "record/names.hpp"
+#include "recording/columns.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -13,12 +14,9 @@ bool are_close(Cycle one, Cycle other) {
   return std::abs(one - other) <= 2 * limits::report_period_cycles;
 }
 
-// A value that is too large to be counted arrives as the largest that can be, which the device
-// never sent.
 Json value_of(const SignalScale& input, const Measurement& measurement) {
-  const bool is_clamped = measurement.counts == INT32_MIN || measurement.counts == INT32_MAX;
-  return measurement.has_value() && !is_clamped ? Json(input.from_counts(measurement.counts))
-                                                : Json{};
+  return recording::has_exact_value(measurement) ? Json(input.from_counts(measurement.counts))
+                                                 : Json{};
 }
 
 Json value_of(const SignalScale& output, std::optional<std::int32_t> counts) {

@@ -85,9 +85,12 @@ void Timeline::revise_downtime(const ClockReadings& now) {
     };
     move("events", restart_->last_missed);
     // A stop moves with the anchor that dated it.
-    database_.execute(
-        "UPDATE stops SET at = at + ?1, counted_from = counted_from + ?1 WHERE counted_from > ?2",
-        HistoryTime{shift}.count(), restart_->last_seen.count());
+    for (const char* table : {"stops", "recordings"}) {
+      database_.execute(fmt::format("UPDATE {} SET at = at + ?1, counted_from = counted_from + ?1 "
+                                    "WHERE counted_from > ?2",
+                                    table),
+                        HistoryTime{shift}.count(), restart_->last_seen.count());
+    }
     move_rows(database_, "unit_anchors", restart_->last_seen.count(), HistoryTime{shift}.count());
     move("anchors", Cycle{});
     move_rows(database_, "last_seen", restart_->last_seen.count(), HistoryTime{shift}.count());

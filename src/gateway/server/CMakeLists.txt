@@ -1,5 +1,5 @@
 tidal_library(gateway_server . tidal_gateway_export_limit tidal_gateway_maintenance
-              tidal_gateway_modbus tidal_gateway_shift tidal_gateway_energy)
+              tidal_gateway_modbus tidal_gateway_shift tidal_gateway_energy tidal_gateway_recordings)
 
 # The gateway serves its own description and console, so that they cannot be of another version.
 tidal_embed(gateway_server ${PROJECT_SOURCE_DIR}/spec/openapi.json)

@@ -81,6 +81,7 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
       lock_routes_(router_, gateway.view(), loop, credentials_, order_routes_.dispatcher(), locks_,
                    plans_),
       monitoring_routes_(router_, gateway.view(), monitoring_, locks_),
+      recording_routes_(router_, gateway, loop, monitoring_, setup_.index),
       export_routes_(router_, gateway, loop, ledgers_.accounts()),
       maintenance_routes_(router_, gateway, loop, monitoring_, credentials_, copies_,
                           ledgers_.accounts(), setup_.index),
@@ -166,6 +167,7 @@ void Api::advance() {
   counted_answers_.advance();
   monitoring_.set_disk_failing(is_disk_failing());
   monitoring_.advance();
+  recording_routes_.advance();
   webhook_.advance();
   energy_.advance();
   backfill_.advance();

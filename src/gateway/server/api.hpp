@@ -18,6 +18,7 @@
 #include "gateway/monitoring/metrics.hpp"
 #include "gateway/monitoring/routes.hpp"
 #include "gateway/orders/routes.hpp"
+#include "gateway/recordings/routes.hpp"
 #include "gateway/server/demo_routes.hpp"
 #include "gateway/shift/logbook.hpp"
 #include "gateway/shift/webhook_routes.hpp"
@@ -112,6 +113,7 @@ class Api {
   LostLatches lost_latches_;
   LockRoutes lock_routes_;
   MonitoringRoutes monitoring_routes_;
+  RecordingRoutes recording_routes_;
   ExportRoutes export_routes_;
   MaintenanceRoutes maintenance_routes_;
   LogbookRoutes logbook_routes_;

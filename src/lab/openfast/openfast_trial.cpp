@@ -4,9 +4,11 @@
 
 #include <cmath>
 #include <limits>
+#include <nlohmann/json.hpp>
 
 #include "core/actuator/device_control.hpp"
 #include "record/names.hpp"
+#include "recording/tape.hpp"
 
 namespace tidal::lab {
 namespace {
@@ -42,15 +44,16 @@ constexpr std::array plc_steps{0.001, 0.001, 0.01, 1.0, 10.0};
 
 class TurbineSide {
  public:
-  explicit TurbineSide(const Ratings& ratings)
+  TurbineSide(const Ratings& ratings, double control_lost_s)
       : ratings_(ratings),
+        control_lost_s_(control_lost_s),
         control_(standard_signals(ratings)),
         actuator_({.cycle = cycle}, ratings, {}, {}) {}
 
   OpenFastStep step(const RotorState& rotor, const LawStepper& law) {
     control_.observe(values_);
     measure(rotor);
-    const Actuation actuation = command(law, rotor.time_s < stop_s);
+    const Actuation actuation = command(law, rotor.time_s < stop_s, rotor.time_s < control_lost_s_);
     // A device that is given no demand stops the rotor by itself.
     const bool is_slow = rotor.speed_rad_s < Ratings::braking_speed_rad_s;
     Demand demand = is_slow ? Demand{} : Demand{Ratings::feathered_deg, rotor.torque_nm, false};
@@ -63,6 +66,15 @@ class TurbineSide {
   }
 
   [[nodiscard]] Latch latch() const { return actuator_.feedback().latch; }
+
+  // As `tidal recordings --export` prints it, but a run in virtual time has no date.
+  std::string recording_csv() {
+    const Cycle stop = latch().since;
+    const auto table = recording::read_recording_file(tape_.file_of({0, stop}).value());
+    nlohmann::ordered_json json = table_json(table.value());
+    json.update({{"cycle", stop.value}, {"utc_ms", nullptr}});
+    return recording::table_csv_header(json) + recording::table_csv_rows(json);
+  }
 
  private:
   void measure(const RotorState& rotor) {
@@ -80,7 +92,7 @@ class TurbineSide {
   }
 
   // As from a unit whose replicas agree.
-  Actuation command(const LawStepper& law, bool is_to_run) {
+  Actuation command(const LawStepper& law, bool is_to_run, bool is_heard) {
     const Cycle now = Cycle{} + ++cycles_;
     TurbineLogEntries log;
     actuator_.check_overspeed(control_.speed_rad_s(), now, log);
@@ -94,16 +106,21 @@ class TurbineSide {
     input.setpoints.run = is_to_run;
     const Command command{
         .cycle = now, .actuation = law(input), .generation = Cycle{1}, .stop = !is_to_run};
-    for (ReplicaIndex voter = 0; voter < 2; ++voter)
+    for (ReplicaIndex voter = 0; is_heard && voter < 2; ++voter)
       actuator_.receive(Ballot{command, Epoch{1}}, {voter, now}, log);
     actuator_.close(log);
+    tape_.add(
+        {now, input.sensors, {is_heard, is_heard, is_heard}, actuator_.obeyed_in(now), latch()},
+        nullptr);
     return command.actuation;
   }
 
   Ratings ratings_;
+  double control_lost_s_;
   DeviceControl control_;
   Actuator actuator_;
   DeviceValues values_;
+  recording::Tape tape_{{}, cycle};
   std::int64_t cycles_ = 0;
 };
 
@@ -156,19 +173,21 @@ double feathering_deg_s(OpenFastSteps steps) {
 }  // namespace
 
 OpenFastRun run_in_openfast(const LawStepper& law, const Ratings& ratings,
-                            const OpenFastFolders& folders) {
+                            const OpenFastFolders& folders, std::optional<double> control_lost_s) {
   OpenFastRun run{ratings};
   OpenFastTurbine turbine{folders, flow, ratings};
-  TurbineSide side{ratings};
-  while (turbine.state().time_s < end_s && !run.trip) {
+  TurbineSide side{ratings, control_lost_s.value_or(never)};
+  for (double until_s = end_s; turbine.state().time_s < until_s;) {
     run.steps.push_back(side.step(turbine.state(), law));
-    if (const Latch latch = side.latch(); latch.is_set()) {
+    if (const Latch latch = side.latch(); latch.is_set() && !run.trip) {
+      until_s = std::min(end_s, turbine.state().time_s + in_s(recording::time_after + 1s));
       const std::string reason = describe(latch.reason, {});
       run.trip = fmt::format("At {:.2f} s the turbine tripped: {}.", turbine.state().time_s,
                              reason.empty() ? name_of(latch.cause) : reason);
     }
     turbine.advance(run.steps.back().demand);
   }
+  if (run.trip) run.recording = side.recording_csv();
   return run;
 }
 

@@ -25,12 +25,14 @@ struct OpenFastStep {
 struct OpenFastRun {
   Ratings ratings;
   std::vector<OpenFastStep> steps;
-  std::optional<std::string> trip;  // the run ends there
+  std::optional<std::string> trip;  // the run ends with its recording
+  std::string recording{};          // of that, as CSV
 };
 
 // Starts the turbine, takes it through steady flows, a gust and a cut-out, and then stops it.
+// From `control_lost_s` on, no command reaches it.
 OpenFastRun run_in_openfast(const LawStepper& law, const Ratings& ratings,
-                            const OpenFastFolders& folders);
+                            const OpenFastFolders& folders, std::optional<double> control_lost_s);
 
 // A measure of a run, and the range that it must be in.
 struct OpenFastFigure {

@@ -9,6 +9,7 @@
 
 #include "core/base/working_set.hpp"
 #include "os/shell/programs.hpp"
+#include "recording/turbine_recorder.hpp"
 
 namespace tidal::os {
 
@@ -54,6 +55,9 @@ class HostedTurbine {
   virtual void resume_recording(const Recording& /*stored*/) {}
   virtual bool collect_recording(Recording& /*stored*/) { return false; }
 
+  // For any thread. It may be null.
+  [[nodiscard]] virtual std::shared_ptr<recording::TurbineRecorder> recorder() const { return {}; }
+
  protected:
   explicit HostedTurbine(TurbineId id) : id_(id) {}
 
@@ -67,6 +71,8 @@ class HostedTurbineOf final : public HostedTurbine {
   HostedTurbineOf(const TurbineSetting& setting, Object object)
       : HostedTurbine(setting.config.self.unit),
         retained_(setting.retained),
+        recorder_(std::make_shared<recording::TurbineRecorder>(
+            id(), setting.plant.types.of(id()), setting.config.timetable.timing.cycle)),
         turbine_(setting.config,
                  {.incarnation = setting.incarnation,
                   .now = setting.now,
@@ -81,6 +87,7 @@ class HostedTurbineOf final : public HostedTurbine {
       sensor_fault_ = &setting.controls->sensor_faults.at(id() - setting.config.group.first);
     }
     retained_.write(turbine_.proof());
+    turbine_.set_recorder(*recorder_);
     turbine_.object().set_energy_j(setting.energy_j);
     batch_.entries.reserve(batch_entries);
     if (measurements() > 0) batch_.signals.reserve(batch_entries);
@@ -148,12 +155,17 @@ class HostedTurbineOf final : public HostedTurbine {
     return has_changed;
   }
 
+  [[nodiscard]] std::shared_ptr<recording::TurbineRecorder> recorder() const override {
+    return recorder_;
+  }
+
  private:
   static constexpr std::size_t batch_entries = 128;
 
   std::size_t measurements() { return turbine_.object().instruments().measurements_per_sample(); }
 
   RetainedProof& retained_;
+  std::shared_ptr<recording::TurbineRecorder> recorder_;
   const std::atomic<SensorFault>* sensor_fault_ = nullptr;
   TurbineNode<Object> turbine_;
   bool is_ready_ = false;

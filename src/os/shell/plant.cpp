@@ -17,6 +17,7 @@
 #include "os/realtime.hpp"
 #include "os/shell/hosted_group.hpp"
 #include "os/shell/programs.hpp"
+#include "os/shell/recorder_threads.hpp"
 #include "os/shell/recording_store.hpp"
 #include "os/store.hpp"
 #include "os/system.hpp"
@@ -324,6 +325,7 @@ void run_turbines(const ChildContext& context, const TurbineMaker& make) {
   // This save erases the proofs that the last shutdown left, so no turbine wakes before it.
   if (!save_once_possible(turbines, store, args.data_folder)) return;
   const RecordingStore recordings{args.data_folder, turbines};
+  const RecorderThreads recorders{args.data_folder, turbines};
 
   Semaphore saver;
   std::vector<std::jthread> threads;

@@ -1,14 +1,11 @@
 #include "os/shell/recording_store.hpp"
 
-#include <fcntl.h>
-#include <unistd.h>
-
-#include <condition_variable>
 #include <fstream>
 #include <sstream>
 
 #include "os/pack.hpp"
-#include "os/store.hpp"
+#include "os/replace_file.hpp"
+#include "os/shell/repeating_thread.hpp"
 
 namespace tidal::os {
 namespace {
@@ -59,13 +56,7 @@ bool write_recording(const fs::path& file, const Recording& recording) {
   std::vector<std::byte> bytes;
   pack(hash_bytes(body), bytes, file_format);
   bytes.insert(bytes.end(), body.begin(), body.end());
-
-  fs::create_directory(file.parent_path(), error);
-  const fs::path draft = file.parent_path() / "draft";
-  const Descriptor opened{::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644)};
-  return ::write(opened.number(), bytes.data(), bytes.size()) == std::ssize(bytes) &&
-         ::fdatasync(opened.number()) == 0 && ::rename(draft.c_str(), file.c_str()) == 0 &&
-         sync_folder_and_path(file.parent_path());
+  return replace_file(file, bytes);
 }
 
 }  // namespace
@@ -77,15 +68,7 @@ RecordingStore::RecordingStore(const fs::path& data_folder,
     turbines_.push_back({turbine.get(), file, read_recording(file)});
     turbine->resume_recording(turbines_.back().recording);
   }
-  thread_ = std::jthread{[this](const std::stop_token& stop) {
-    std::mutex unused;
-    std::unique_lock lock{unused};
-    std::condition_variable_any stopping;
-    while (
-        !stopping.wait_for(lock, stop, collecting_period, [&] { return stop.stop_requested(); })) {
-      save_changes();
-    }
-  }};
+  thread_ = repeating_thread(collecting_period, [this] { save_changes(); });
 }
 
 RecordingStore::~RecordingStore() {

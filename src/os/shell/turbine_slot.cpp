@@ -100,4 +100,9 @@ bool TurbineSlot::collect_recording(Recording& stored) {
   return std::exchange(is_recording_new_, false);
 }
 
+std::shared_ptr<recording::TurbineRecorder> TurbineSlot::recorder() const {
+  const std::scoped_lock lock{mutex_};
+  return turbine_ ? turbine_->recorder() : nullptr;
+}
+
 }  // namespace tidal::os

@@ -35,6 +35,7 @@ class TurbineSlot final : public HostedTurbine {
   void shut_down() override { turbine_->shut_down(); }
   void resume_recording(const Recording& stored) override;
   bool collect_recording(Recording& stored) override;
+  [[nodiscard]] std::shared_ptr<recording::TurbineRecorder> recorder() const override;
 
  private:
   const TurbineMaker& make_;
