@@ -12,6 +12,7 @@
 #include "config/toml_table.hpp"
 #include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
+#include "core/schedule/regrouping.hpp"
 #include "core/schedule/stage.hpp"
 #include "os/store.hpp"
 #include "site/keys.hpp"
@@ -201,6 +202,20 @@ void require_same_numbers(std::string_view kind, const std::vector<Machine>& dep
   }
 }
 
+void require_same_disks(const fs::path& site, const ArrayConfig& deployed,
+                        const ArrayConfig& config, bool regroups) {
+  if (regroups && deployed.turbines_per_controller != config.turbines_per_controller) {
+    return require_regrouping(deployed, config);
+  }
+  require_same_groups(deployed, config);
+  if (keeps_placement(deployed, config)) return;
+  throw InputError(fmt::format(
+      "{} has other turbines, hosts, zones, plants or stages than its machines were given, so "
+      "units would lose their saved setpoints and stops; undo that and use `tidal grow` or "
+      "`tidal retire`, or, if the site has never run, remove {}",
+      (site / site_config_name).string(), (machine_folder(site, "*") / site_config_name).string()));
+}
+
 // Once a stage is finished, machines run each replica only where that stage has put it.
 void require_moved_replicas(const fs::path& site, const ArrayConfig& deployed,
                             const ArrayConfig& config) {
@@ -262,6 +277,16 @@ bool has_same_links(const std::string& copy, const ArrayConfig& config) {
   }
 }
 
+// A config that states no size of group may be that of a site from before there were groups. It is
+// a new site's only if nothing shows that it has ever been given keys.
+std::string with_group_size_stated(const fs::path& site, const std::string& text) {
+  const SiteConfig config = parse_config(text, site / site_config_name);
+  if (states_group_size(text)) return text;
+  const bool is_new = config.files.site_id == 0 && config.array.earlier_stages.empty() &&
+                      addresses_with_folders(site).empty() && !exists(site / site_key_file_name);
+  return with_group_size(text, is_new ? default_group_size(config.array.turbines_per_station) : 1);
+}
+
 }  // namespace
 
 std::uint32_t random_site_id() {
@@ -279,11 +304,13 @@ std::string commented_config(const NewSite& new_site) {
                                                             {"[[plant]]", new_site.plants},
                                                             {"[[gateway]]", new_site.gateways}};
   std::vector<std::string> spares = new_site.spares;
+  const TurbineId group_size =
+      new_site.turbines_per_controller.value_or(default_group_size(new_site.turbines_per_station));
   std::string text;
   for (std::string paragraph : paragraphs_of(example)) {
     set(paragraph, "turbines", std::to_string(new_site.turbines));
     set(paragraph, "turbines_per_station", std::to_string(new_site.turbines_per_station));
-    set(paragraph, "turbines_per_controller", std::to_string(new_site.turbines_per_controller));
+    set(paragraph, "turbines_per_controller", std::to_string(group_size));
     set(paragraph, "data", in_quotes(new_site.data));
     set(paragraph, "site_id", std::to_string(new_site.id));
     const std::size_t start = paragraph.find("\n[[");
@@ -317,7 +344,7 @@ void require_same_links_in_copies(const fs::path& site, const ArrayConfig& confi
   }
 }
 
-WrittenSite init_site(const fs::path& site, const std::optional<NewSite>& new_site) {
+WrittenSite init_site(const fs::path& site, const std::optional<NewSite>& new_site, bool regroups) {
   const fs::path file = site / site_config_name;
   if (std::error_code absent; fs::exists(file, absent) == new_site.has_value()) {
     const std::string trouble =
@@ -325,7 +352,8 @@ WrittenSite init_site(const fs::path& site, const std::optional<NewSite>& new_si
                  : "does not exist; to begin a site, give --turbines and its machines";
     throw InputError(fmt::format("{} {}", file.string(), trouble));
   }
-  const std::string text = new_site ? commented_config(*new_site) : read_text_file(file);
+  const std::string typed = new_site ? commented_config(*new_site) : read_text_file(file);
+  const std::string text = with_group_size_stated(site, typed);
   const SiteConfig config = parse_config(text, file);
   const Schedule schedule = plan(config.array);
 
@@ -336,15 +364,8 @@ WrittenSite init_site(const fs::path& site, const std::optional<NewSite>& new_si
   }
   WrittenSite written{machine_addresses(schedule.config)};
   const std::optional<ArrayConfig> deployed = deployed_config(site, written.machines);
-  if (deployed) require_same_groups(*deployed, schedule.config);
-  if (deployed && !keeps_placement(*deployed, schedule.config)) {
-    throw InputError(fmt::format(
-        "{} has other turbines, hosts, zones, plants or stages than its machines were given, so "
-        "units would lose their saved setpoints and stops; undo that and use `tidal grow` or "
-        "`tidal retire`, or, if the site has never run, remove {}",
-        file.string(), (machine_folder(site, "*") / site_config_name).string()));
-  }
   if (deployed) {
+    require_same_disks(site, *deployed, schedule.config, regroups);
     require_moved_replicas(site, *deployed, schedule.config);
     require_operators_on_added_network(site, *deployed, schedule.config);
     require_same_numbers("host", deployed->hosts, schedule.config.hosts);
@@ -352,6 +373,7 @@ WrittenSite init_site(const fs::path& site, const std::optional<NewSite>& new_si
   }
   require_sound_maps(site, schedule, config.is_real, Share::entire(schedule.config),
                      MissingMaps::allowed);
+  if (text != typed) write_private_file(file, text);
   write_keyrings(site, schedule, site_keys_of(site));
   written.schedule_changed = deployed && takes_a_stop(*deployed, schedule.config);
   if (deployed) {

@@ -31,8 +31,8 @@ struct NewSite {
   std::vector<std::string> spares;  // like hosts, and numbered after them
   std::uint32_t id = random_site_id();
   TurbineId turbines_per_station = 1;
-  TurbineId turbines_per_controller = 1;
-  bool is_real = false;  // every plant
+  std::optional<TurbineId> turbines_per_controller{};  // by default, as many as a station allows
+  bool is_real = false;                                // every plant
 };
 
 // A new site's config: deploy/array.toml with its comments, and the site's machines filled in.
@@ -50,8 +50,10 @@ struct WrittenSite {
 };
 
 // With `new_site`, creates a site. Without, updates an existing site's folders from its config. No
-// secret is ever replaced. Throws InputError.
-WrittenSite init_site(const std::filesystem::path& site, const std::optional<NewSite>& new_site);
+// secret is ever replaced. `regroups` allows a change from groups of one, or back to them, which
+// only machines that still have an earlier release's stores will take. Throws InputError.
+WrittenSite init_site(const std::filesystem::path& site, const std::optional<NewSite>& new_site,
+                      bool regroups = false);
 
 // A keyring is handed out with the config that lies beside it, and a machine cannot start unless
 // the two fit. Throws InputError if one that is made for `config` might not.
