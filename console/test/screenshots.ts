@@ -50,5 +50,8 @@ await button(page, "Shelve").first().waitFor();
 await take("alarms");
 await panel(page, "Recordings of safe stops").getByText("Turbine C08").first().click();
 await take("stop");
+await page.getByRole("link", { name: "Every cycle of 90 s" }).click();
+await page.getByRole("img", { name: "power in W" }).waitFor({ timeout: 60_000 });
+await take("recording");
 
 await Promise.all([browser.close(), array.stop()]);

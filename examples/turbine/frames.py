@@ -24,6 +24,7 @@ Header = namedtuple(
     "incarnation sequence echoed_incarnation echoed_sequence held_ns time_ns state host",
 )
 ROW_PREFIX = struct.Struct("<HH")  # the unit, and the size of the rest of the row
+KINDS_FOR_A_TURBINE = CHALLENGE, TIME_ONLY, VOTE, SAFE_STOP, LEAP
 ROW_HEAD = "BQq?Q3HB"  # from the format to the kind of message
 
 LONGEST_NOTE_BYTES = 636
@@ -125,7 +126,7 @@ def _rows_in(payload: bytes, unit: int) -> Iterator[Row]:
         of_unit, size = rows.take("HH")
         fields = Reader(*rows.take(f"{size}s"))
         used_format, life, lead_ns, is_unreserved, since, *hosts, kind = fields.take(ROW_HEAD)
-        if of_unit != unit or used_format != FORMAT:
+        if of_unit != unit or used_format != FORMAT or kind not in KINDS_FOR_A_TURBINE:
             continue
         content = fields.message(kind)
         if fields.rest:
@@ -158,8 +159,6 @@ class Reader:
             return self.vote()
         if kind in (SAFE_STOP, LEAP):
             return self.take("QQ")
-        if kind not in (CHALLENGE, TIME_ONLY):
-            raise ValueError("no such message is sent to a turbine")
 
     def vote(self):
         return Vote(

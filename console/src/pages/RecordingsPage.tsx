@@ -39,7 +39,9 @@ export function RecordingsPage({ turbine, id }: { turbine: number; id?: string }
     slow_poll_ms,
   ).value;
   const declared = [...(unit?.inputs ?? []), ...(unit?.outputs ?? [])].map(({ name }) => name);
-  const offered = [...new Set([...standard_signals, ...((id && recorded) || declared), ...signals])];
+  const offered = [
+    ...new Set([...standard_signals, ...((id && recorded) || declared), ...signals]),
+  ];
   const toggle = (name: string) =>
     setSignals(signals.includes(name) ? signals.filter((one) => one !== name) : [...signals, name]);
   return (
@@ -201,7 +203,9 @@ function Live({ turbine, signals }: { turbine: number; signals: string[] }) {
   async function read(path: string) {
     const { cycles, cycle = 0, cycle_us = 1 } = rows.current ?? {};
     const after = cycles?.at(-1);
-    const added = await get<Trace>(path + query({ signals: [...signals, "unit.outcome"].join(), after }));
+    const added = await get<Trace>(
+      path + query({ signals: [...signals, "unit.outcome"].join(), after }),
+    );
     // After an outage, it does not first catch up on more than it can show.
     const is_far_behind = after !== undefined && (added.cycle - cycle) * cycle_us > live_s * 1e6;
     rows.current = is_far_behind ? undefined : joined(rows.current, added);

@@ -37,7 +37,12 @@ function spread({ cycles }: CycleTable, { values }: Column, [first, last]: Props
 }
 
 /** Each run of cycles in which a column has one word, other than its usual one. */
-function runsOf({ cycles }: CycleTable, { name, values }: Column, usual: string, span: Props["span"]) {
+function runsOf(
+  { cycles }: CycleTable,
+  { name, values }: Column,
+  usual: string,
+  span: Props["span"],
+) {
   const runs: { at: number; until: number; text: string }[] = [];
   cycles.forEach((at, row) => {
     if (values[row] === usual || at < span[0] || at >= span[1]) return;
