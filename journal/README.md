@@ -139,6 +139,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [links-of-descent](links-of-descent.md): a unit's ancestry beyond eight cold starts
 - [energy-stretches](energy-stretches.md): adding up what two gateways each saw
 - [late-demands](late-demands.md): keeping a driver's deadline for it
+- [recordings](recordings.md): every cycle around a stop, pulled from the turbine
 - [stored-recordings](stored-recordings.md): a stop's recording through a plant's restart
 - [logins-behind-a-proxy](logins-behind-a-proxy.md): guessers who share an address with operators
 - [one-drained-host](one-drained-host.md): drains that units keep, in place of the gateways' notes

@@ -4,7 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <ranges>
+#include <boost/algorithm/string/split.hpp>
 
 #include "record/names.hpp"
 
@@ -116,14 +116,15 @@ std::vector<std::size_t> choose_columns(const RecordedColumns& columns, std::str
     if (found != columns.end() && std::ranges::count(chosen, index) == 0) chosen.push_back(index);
     return found != columns.end();
   };
-  for (const auto part : std::views::split(names, ',')) {
-    const std::string name{part.begin(), part.end()};
+  std::vector<std::string> listed;
+  if (!names.empty()) boost::split(listed, names, [](char letter) { return letter == ','; });
+  for (const std::string& name : listed) {
     if (choose(name)) {
       choose(name + std::string{quality_suffix});
       continue;
     }
     std::vector<std::string_view> known;
-    for (const RecordedColumn& column : columns | std::views::drop(1)) {
+    for (const RecordedColumn& column : std::span{columns}.subspan(1)) {
       if (!column.name.ends_with(quality_suffix) && !column.name.ends_with(".age"))
         known.push_back(column.name);
     }

@@ -122,6 +122,7 @@ TEST_F(ACallsDeadline, IsTestedForEveryRouteThatCouldUndoALaterChange) {
                                "POST alarms/{alarm}/acknowledge",
                                "POST alarms/{alarm}/shelve",
                                "POST logbook",
+                               "POST recordings",
                                "POST webhook/test",
                                "POST demo/faults"};
   for (const ChangingCall& each : changing_calls) listed.insert(each.method + ' ' + each.route);

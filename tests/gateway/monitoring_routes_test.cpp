@@ -359,6 +359,13 @@ TEST_F(MonitoringOfASpare, ShowsItsTakeoverEverywhereUntilTheReplicasAreMovedBac
   EXPECT_THAT(history, HasSubstr("moved from host 3 to host 1"));
 }
 
+TEST(HistoryPage, ShowsAPowerWhoseLimitIsUnknown) {
+  EXPECT_THAT(
+      history_page(
+          R"({"step_ms": 1000, "utc_ms": [0], "power_w": [7000], "power_limit_w": [null]})"),
+      testing::EndsWith(" 7          -\n"));
+}
+
 TEST_F(MonitoringOfASpare, TakesNoHostForReplacedWhoseReplicasAreReturningFromAnEarlierDrain) {
   pass_recorded(10s);
   for (const NodeId place : schedule.replicas_on(1)) {

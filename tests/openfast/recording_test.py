@@ -16,13 +16,17 @@ BUILD = Path(sys.argv[1])
 LOST_AT_S = 66
 CYCLES_PER_S = 100
 
-# OpenFAST's name, its factor to the recording's unit, and the tolerance. That is the PLC's step, and
-# the last of the four digits that OpenFAST logs.
+# Cycle 1 is at OpenFAST's time zero, and what the PLC measures then takes a cycle to arrive.
+CYCLE_OF_TIME_ZERO = 2
+
+# OpenFAST's name, its factor to the recording's unit, and the tolerance. That is the PLC's resolution
+# and the log's last digit. Pitch and power also pass between the two programs one step late, in
+# which the blades turn by up to 0.1 degrees, and the power changes by under 1% of the rating.
 SIGNALS = {
     "flow (m/s)": ("Wind1VelX", 1, 0.002),
     "rotor_speed (rad/s)": ("RotSpeed", math.pi / 30, 0.002),
-    "pitch (deg)": ("BldPitch1", 1, 0.02),
-    "power (W)": ("GenPwr", 1000, 100),
+    "pitch (deg)": ("BldPitch1", 1, 0.12),
+    "power (W)": ("GenPwr", 1000, 5000),
 }
 
 
@@ -43,13 +47,16 @@ class InOpenFast(unittest.TestCase):
         self.assertGreater(float(rows[6000]["power (W)"]), 490_000)
         self.assertLess(abs(float(rows[-1]["rotor_speed (rad/s)"])), 0.05)
 
-        # Cycle 1 is at OpenFAST's time zero.
         step = CYCLES_PER_S // ROWS_PER_S
-        logged = [row for row in rows if (int(row["cycle"]) - 1) % step == 0]
+        by_time = {int(row["cycle"]) - CYCLE_OF_TIME_ZERO: row for row in rows}
+        logged = {time // step: row for time, row in by_time.items() if time % step == 0}
         self.assertGreaterEqual(len(logged), 900)
+        # OpenFAST's case has no brake, so it logs the brake's work as the generator's.
+        unbraked = {at: row for at, row in logged.items() if float(row["rotor_speed (rad/s)"]) > 0.1}
+        self.assertGreater(len(unbraked), 620)
         for name, (its_name, factor, tolerance) in SIGNALS.items():
-            truth = [log[its_name][int(row["cycle"]) // step] * factor for row in logged]
-            worst = max(abs(float(row[name]) - value) for row, value in zip(logged, truth))
+            compared = unbraked if its_name == "GenPwr" else logged
+            worst = max(abs(float(row[name]) - log[its_name][at] * factor) for at, row in compared.items())
             print(f"{name} differs by {worst:.4f} at most")
             with self.subTest(name):
                 self.assertLessEqual(worst, tolerance)

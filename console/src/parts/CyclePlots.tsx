@@ -24,7 +24,7 @@ interface Props {
 }
 
 const shown = (value: number | null | undefined) =>
-  typeof value === "number" ? `${Number(value.toPrecision(5))}` : unknown;
+  typeof value === "number" ? `${Number(value.toFixed(Math.abs(value) < 100 ? 3 : 1))}` : unknown;
 
 /** A cycle that has no row becomes a gap. */
 function spread({ cycles }: CycleTable, { values }: Column, [first, last]: Props["span"]) {

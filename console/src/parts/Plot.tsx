@@ -32,6 +32,9 @@ export function timesOf({ utc_ms, step_ms }: { utc_ms: readonly number[]; step_m
 /** The room for a scale's labels. The style sheet leaves the same beside strips and time axes. */
 const scale_rem = 3.25;
 
+const scaleLabel = (value: number) =>
+  `${value}`.length > 6 ? Number(value.toPrecision(4)).toExponential() : `${value}`;
+
 const styleOf = (name: string) => getComputedStyle(document.documentElement).getPropertyValue(name);
 
 /** The last steps are not a gap: they are still being recorded. */
@@ -113,7 +116,7 @@ function optionsFor(element: HTMLElement, latest: { current: PlotProps }): uPlot
         stroke: styleOf("--muted"),
         ticks: { show: false },
         grid: { stroke: styleOf("--rule"), width: 1 },
-        values: (_, splits) => splits.map((value) => `${value / per}`),
+        values: (_, splits) => splits.map((value) => scaleLabel(value / per)),
       },
     ],
     hooks: {

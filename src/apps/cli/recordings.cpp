@@ -51,6 +51,7 @@ std::string merged_recordings(const GatewayFlags& flags, const std::vector<std::
     }
   }
   std::vector<OrderedJson> all;
+  all.reserve(by_id.size());
   for (auto& [id, each] : by_id) all.push_back(std::move(each));
   std::ranges::stable_sort(all, std::greater{}, [](const OrderedJson& each) {
     return each.value("first_seen_utc_ms", each.at("utc_ms")).get<std::int64_t>();

@@ -320,8 +320,9 @@ std::string history_cells(const Json& history, std::size_t point) {
   std::string text;
   for (const auto& [field, heading, per_unit, decimals] : history_columns) {
     if (!history.contains(field)) continue;
-    text +=
-        fmt::format("{:>11.{}f}", history.at(field).at(point).get<double>() / per_unit, decimals);
+    const Json& mean = history.at(field).at(point);  // a limit is unknown without a majority
+    text += mean.is_null() ? fmt::format("{:>11}", "-")
+                           : fmt::format("{:>11.{}f}", mean.get<double>() / per_unit, decimals);
   }
   return text;
 }

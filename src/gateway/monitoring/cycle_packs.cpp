@@ -41,9 +41,9 @@ void CyclePacks::add_pack(TurbineId turbine, TextsByCycle::const_iterator begin,
                           TextsByCycle::const_iterator end) {
   recording::CycleRows cycles;
   std::string lines;
-  for (const auto& [cycle, text] : std::ranges::subrange{begin, end}) {
-    cycles.cells.push_back(cycle - Cycle{});
-    lines += text + '\n';
+  for (auto each = begin; each != end; ++each) {
+    cycles.cells.push_back(each->first - Cycle{});
+    lines += each->second + '\n';
   }
   database_.execute(
       fmt::format("INSERT INTO {0} VALUES "

@@ -58,7 +58,7 @@ HttpResponse recording_response(Json about, const std::optional<Blob>& file,
   std::vector<std::size_t> chosen;
   if (query.signals) chosen = choose_columns(table->head.columns, *query.signals);
   Json rows = table_json(*table, chosen);
-  for (auto& [key, value] : rows.items()) about[key] = std::move(value);
+  for (auto each = rows.begin(); each != rows.end(); ++each) about[each.key()] = std::move(*each);
   return table_response(about, query.is_csv);
 } catch (const InputError& error) {
   return problem_response(HttpStatus::bad_request, error.what());
@@ -214,7 +214,7 @@ void RecordingRoutes::post_recordings(const Call& call) {
       },
       [this, ids, body = answer.dump(), respond = call.respond] {
         trigger(ids);
-        respond(json_response(body, HttpStatus::accepted));
+        respond(json_response(body, HttpStatus::created));
       },
       [respond = call.respond](const std::string& why) { respond(history_failure(why)); });
 }
