@@ -67,7 +67,8 @@ def measure_cores(farm: Farm, title: str, wait: Callable[[], None]) -> None:
     missed = farm.get("summary")["missed_cycles"]
     wait()
     took_s = time.monotonic() - began
-    cores = [f"{name} {(farm.cpu_s(name) - was) / took_s:.2f}" for name, was in zip(programs, before)]
+    used_s = [farm.cpu_s(program) - was for program, was in zip(programs, before)]
+    cores = [f"{program} {each / took_s:.2f}" for program, each in zip(programs, used_s)]
     missed = farm.get("summary")["missed_cycles"] - missed
     print(f"{title}: {took_s:.1f} s, {missed} cycles missed, cores: {', '.join(cores)}", flush=True)
 
@@ -78,7 +79,7 @@ def stop_and_restart(farm: Farm, turbines: int) -> None:
         for pid in controllers:
             os.kill(pid, number)
         time.sleep(2)
-    wait_until(lambda: farm.get("summary")["stopped"] == turbines)
+    wait_until(lambda: int(farm.get("summary")["stopped"]) == turbines)
     time.sleep(10)
     farm.tidal("restart", "--all")
 

@@ -38,6 +38,7 @@ These are single runs of `bench/recordings.py`, on a 32-core machine that was bu
 | 1,000 | 52.3 | 0 | 0.29, 0.51 | 42.3 | 9,001 |
 
 In the first run every turbine lacked the same number of rows, and missed five cycles later. That looks like two stalls of the machine, whose load was about 100, but no witness ran to prove it.
+At 200 calm turbines the plant took 0.24 cores and 100 MB, where it had taken 0.20 and 78 (one run each), so recording costs it about 2 µs a turbine-cycle.
 An export took 0.1 to 0.4 s. The sizes for 64 noisy inputs in the manual are reckoned, and not measured.
 
 ## What stays
@@ -45,6 +46,12 @@ An export took 0.1 to 0.4 s. The sizes for 64 noisy inputs in the manual are rec
 The black box still travels. It tells a gateway of a stop that came and went while it was away, and it gives `/api/v1/stops/ID` its answer within seconds. History now packs the entries that a
 turbine sends in one second into one compressed row, which makes about ten rows for a stop in the place of up to 301. Earlier releases' rows are still read. Sending only the latch, and serving that route
 from the recording, would delete most of the black box. It would change the turbine's side, and that route would answer half a minute later.
+
+## Replay
+
+`tidal law test --recording` gives the recorded flow to the simulated rotor, in closed loop. Feeding a law the recorded sensors instead would show only its first different command, since the rotor
+would not answer. A recording has no law's memory, so each law gets two minutes to start the rotor in the first flow. Under the law that made it, a replay repeats an overspeed to within 0.1 s,
+and a turbulent run's energy to within 1% (`tests/law/replay_test.cpp`). That shows the replay's own fidelity, since both use the same rotor.
 
 ## Wrong guesses
 

@@ -28,6 +28,9 @@ class TurbineModel {
   static void ask_for_receipt() {}
   static bool has_receipt() { return true; }
 
+  // In the place of its sea's, from now on.
+  void set_flow(double flow_m_s) { given_flow_m_s_ = flow_m_s; }
+
   Sensors read_sensors();
   void set_sensor_fault(SensorFault fault) { device_.set_fault(fault); }
   [[nodiscard]] const Instruments& instruments() const { return instruments_; }
@@ -41,9 +44,12 @@ class TurbineModel {
 
  private:
   // Each turbine stands in a flow that suits it.
-  [[nodiscard]] double flow_m_s() const { return sea_.flow_m_s() * flow_scale(rotor_.ratings()); }
+  [[nodiscard]] double flow_m_s() const {
+    return given_flow_m_s_.value_or(sea_.flow_m_s() * flow_scale(rotor_.ratings()));
+  }
 
   Sea sea_;
+  std::optional<double> given_flow_m_s_;
   Rotor rotor_;
   double energy_j_ = 0;
   SimulatedDevice device_;

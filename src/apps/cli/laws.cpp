@@ -8,15 +8,17 @@
 
 #include "apps/cli/commands.hpp"
 #include "apps/cli/gateway_flags.hpp"
+#include "apps/cli/law_steppers.hpp"
 #include "apps/cli/libraries.hpp"
 #include "apps/cli/openfast.hpp"
 #include "client/terminal.hpp"
 #include "client/upgrade.hpp"
 #include "config/config.hpp"
+#include "config/typed_text.hpp"
 #include "gateway/http/messages.hpp"
 #include "gateway/maintenance/fleet.hpp"
 #include "gateway/monitoring/status.hpp"
-#include "lab/sim/law_trial.hpp"
+#include "lab/sim/law_replay.hpp"
 #include "law/installed_libraries.hpp"
 #include "os/law_guard.hpp"
 #include "record/run_info.hpp"
@@ -258,10 +260,32 @@ struct LawTestFlags {
   std::string against{linked_laws().front().name};
   std::optional<std::string> config;
   std::optional<std::string> input;
+  std::optional<std::string> recording;
   std::string type;
   std::string out = "law-test.html";
   GatewayFlags gateway;
 };
+
+// `library` is empty unless the law is one. The law in service may be one of those in `folder`.
+void replay_recording(const LawTestFlags& flags, const law::FileSource& library,
+                      const std::string& in_service, const std::filesystem::path& folder,
+                      const Timing& timing, const TurbineType& type) {
+  const std::string file = flags.recording.value_or("");
+  const lab::RecordedReadings recorded = lab::parse_readings(read_text_file(file), file);
+  const auto replayed = [&](const std::string& name, const law::FileSource& files) {
+    return lab::ReplayedLaw{name, files ? library_stepper(name, files, host_options(timing, type))
+                                        : built_in_stepper(os::installed_law(name))};
+  };
+  // A file's name may have any letters, and the page shows this one as it is.
+  const std::string name = flags.input ? "the library" : flags.law;
+  const auto other = law::find_library(folder / law::laws_folder_name, in_service);
+  const lab::LawTrial trial = lab::replay_flow(
+      recorded, replayed(name, library),
+      replayed(in_service, other ? files_of(*other) : law::FileSource{}), timing.cycle, type);
+  write_text(flags.out, lab::trial_html(trial));
+  fmt::print("{}The plots are in {}.\n", lab::trial_table(trial), flags.out);
+  fail_unless(!trial.refusal);
+}
 
 void test_law(const LawTestFlags& flags, bool asks_array) {
   if (!flags.input && (flags.law.ends_with(".so") || flags.law.find('/') != std::string::npos)) {
@@ -280,11 +304,15 @@ void test_law(const LawTestFlags& flags, bool asks_array) {
     gateway::Client client = flags.gateway.connect();
     const auto array = gateway::laws_from(body_of(client.get(gateway::laws_path)));
     const TurbineType& type = chosen_type(array.types, flags.type, array.in_service);
+    if (flags.recording)
+      return replay_recording(flags, library, array.most_used().name, folder, array.timing, type);
     if (library) return print_trial(flags.law, try_library_at(array.timing, type, library));
     trial = try_for_array(flags.law, array, type);
   } else {
     const ArrayConfig site = flags.config ? read_config(*flags.config).array : ArrayConfig{};
     const TurbineType& type = chosen_type(site.types, flags.type, site.turbines_in_service());
+    if (flags.recording)
+      return replay_recording(flags, library, flags.against, folder, site.timing, type);
     if (library) return print_trial(flags.law, try_library_at(site.timing, type, library));
     trial = try_here_and_in_a_controller(os::installed_law(flags.law),
                                          os::installed_law(flags.against), site.timing, type);
@@ -302,6 +330,10 @@ void add_law_test(CLI::App& command) {
   command.add_option("--out", flags->out, "Where the plots go")
       ->type_name("FILE")
       ->capture_default_str();
+  command
+      .add_option("--recording", flags->recording,
+                  "Only replay the flow in this export of a recording or a trace")
+      ->type_name("FILE");
   add_type_option(command, flags->type);
   flags->gateway.add_to(command);
   command.remove_option(command.get_option("--json"));
@@ -312,9 +344,12 @@ void add_law_test(CLI::App& command) {
   offline(command.add_option("--config", flags->config, "The site's timing and ratings")
               ->type_name("FILE"));
   offline(command.add_option("--input", flags->input, "A DISCON library's input file")
-              ->type_name("FILE")
-              ->excludes("--against", "--out"));
+              ->type_name("FILE"));
   command.callback([flags, &command] {
+    for (const char* flag : {"--against", "--out"}) {
+      if (flags->input && !flags->recording && command.count(flag) > 0)
+        throw CLI::ExcludesError("--input", flag);
+    }
     test_law(*flags, command.count("--dir") + command.count("--gateway") > 0);
   });
 }

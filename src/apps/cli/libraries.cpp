@@ -48,13 +48,6 @@ bool is_soon_forgotten(const law::InstalledLibrary& library, gateway::Client cli
   return false;
 }
 
-law::HostOptions host_options(const Timing& timing, const TurbineType& type) {
-  return {.programs = os::program_folder(),
-          .ratings = type.ratings,
-          .cycle = timing.cycle,
-          .signals = table_of(type.signals)};
-}
-
 // What a library reads at start-up may depend on what it is told of the turbine. A folder in which
 // `tidal up` has yet to run has no config.
 law::HostOptions host_options_at(const std::filesystem::path& site, const std::string& type) {
@@ -156,6 +149,13 @@ const TurbineType& chosen_type(const TurbineTypes& types, const std::string& nam
 void add_type_option(CLI::App& command, std::string& name) {
   command.add_option("--type", name, "The type of turbine that it is for, if the site has several")
       ->type_name("NAME");
+}
+
+law::HostOptions host_options(const Timing& timing, const TurbineType& type) {
+  return {.programs = os::program_folder(),
+          .ratings = type.ratings,
+          .cycle = timing.cycle,
+          .signals = table_of(type.signals)};
 }
 
 law::LibraryTrial try_library_at(const Timing& timing, const TurbineType& type,

@@ -19,4 +19,6 @@ void add_type_option(CLI::App& command, std::string& name);
 law::LibraryTrial try_library_at(const Timing& timing, const TurbineType& type,
                                  const law::FileSource& files);
 
+law::HostOptions host_options(const Timing& timing, const TurbineType& type);
+
 }  // namespace tidal

@@ -3,13 +3,11 @@
 #include <fmt/format.h>
 
 #include "apps/cli/commands.hpp"
+#include "apps/cli/law_steppers.hpp"
 #include "client/terminal.hpp"
-#include "core/law/library_law.hpp"
 #include "core/schedule/rating_keys.hpp"
 #include "lab/openfast/openfast_trial.hpp"
-#include "law/hosted_library.hpp"
 #include "os/law_guard.hpp"
-#include "record/names.hpp"
 #include "record/run_info.hpp"
 
 namespace tidal {
@@ -23,38 +21,11 @@ struct OpenFastFlags {
   std::string out = "openfast-test";
 };
 
-Actuation require_no_fault(const Actuation& actuation, LawFault fault, std::string_view cause) {
-  if (fault == LawFault::none) return actuation;
-  throw InputError(fmt::format("the law failed, as {}{}{}; try it with `tidal law test` first",
-                               name_of(fault), cause.empty() ? "" : ": ", cause));
-}
-
-lab::OpenFastRun run_built_in(const OpenFastFlags& flags, const Ratings& ratings,
-                              const lab::OpenFastFolders& folders) {
-  const InstalledLaw& law = os::installed_law(flags.law);
-  LawMemory memory{};
-  const auto step = [&](const LawInput& input) {
-    const LawResult result = law.run(memory, input);
-    return require_no_fault(result.actuation, result.fault, {});
-  };
-  return lab::run_in_openfast(step, ratings, folders, flags.control_lost_s);
-}
-
-lab::OpenFastRun run_library(const OpenFastFlags& flags, const Ratings& ratings,
-                             const lab::OpenFastFolders& folders) try {
-  const law::HostOptions options{
-      .programs = folders.programs, .ratings = ratings, .cycle = lab::OpenFastTurbine::step};
-  law::HostedLibrary library{law::gather_files(flags.law, flags.input.value_or(""), options),
-                             options};
-  LibraryLaw law{library, options.cycle};
-  const auto step = [&](const LawInput& input) {
-    const LawStep result = law.step(input);
-    if (result.lost) throw InputError("the library's process was ended or stalled; run it again");
-    return require_no_fault(result.actuation, result.fault, result.cause);
-  };
-  return lab::run_in_openfast(step, ratings, folders, flags.control_lost_s);
-} catch (const law::LibraryRefused& refusal) {
-  throw InputError(fmt::format("{} does not start: {}", flags.law, refusal.what()));
+lab::LawStepper stepper_of(const OpenFastFlags& flags, const Ratings& ratings) {
+  if (!flags.input) return built_in_stepper(os::installed_law(flags.law));
+  return library_stepper(
+      flags.law, std::bind_front(law::gather_files, flags.law, *flags.input),
+      {.programs = os::program_folder(), .ratings = ratings, .cycle = lab::OpenFastTurbine::step});
 }
 
 void require_possible_drive(double bandwidth_hz) {
@@ -78,7 +49,7 @@ void try_in_openfast(const OpenFastFlags& flags) {
         std::filesystem::path{flags.out} / fmt::format("{}-hz", bandwidth_hz)};
     show_progress("running OpenFAST", done++ / static_cast<double>(flags.bandwidths_hz.size()));
     const lab::OpenFastRun run =
-        flags.input ? run_library(flags, ratings, folders) : run_built_in(flags, ratings, folders);
+        lab::run_in_openfast(stepper_of(flags, ratings), ratings, folders, flags.control_lost_s);
     clear_progress();
     write_text(folders.run / "tidal.csv", lab::csv_of(run));
     fmt::print("{}", lab::summary_of(run));

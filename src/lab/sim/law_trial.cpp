@@ -144,16 +144,6 @@ class StepChecker {
   Duration step_limit_;
 };
 
-void measure(LawRun& run, const Rotor& before, const Rotor& rotor, Duration cycle) {
-  const Ratings& rated = rotor.ratings();
-  run.energy_kwh += rotor.power_w() * in_s(cycle) / 3.6e6;
-  run.top_speed_percent =
-      std::max(run.top_speed_percent, 100 * rotor.speed_rad_s() / rated.speed_rad_s());
-  run.top_torque_percent =
-      std::max(run.top_torque_percent, 100 * rotor.torque_nm() / rated.torque_nm);
-  run.pitch_travel_deg += std::abs(rotor.pitch_deg() - before.pitch_deg());
-}
-
 LawRun run_case(const TrialSetup& one, const InstalledLaw& law, const InstalledLaw& in_service,
                 const Timing& timing, const Ratings& ratings, const SignalTable& signals) {
   LawRun run;
@@ -176,7 +166,10 @@ LawRun run_case(const TrialSetup& one, const InstalledLaw& law, const InstalledL
       }
       return checker.step(*in_control, memory, input);
     });
-    measure(run, before, loop.rotor(), timing.cycle);
+    const Rotor& rotor = loop.rotor();
+    run.add_cycle(timing.cycle, rotor.speed_rad_s() / ratings.speed_rad_s(),
+                  rotor.torque_nm() / ratings.torque_nm, rotor.power_w(),
+                  rotor.pitch_deg() - before.pitch_deg());
     if (const StopCause cause = loop.latch().cause;
         !run.refusal && is_trip(cause) && !one.may_trip) {
       run.refusal = fmt::format("a healthy turbine tripped, for {}", name_of(cause));
@@ -214,7 +207,8 @@ body { font: 15px system-ui, sans-serif; color: #222; margin: 1.5em 2em }
 h2 { font-size: 1em; margin: 1.2em 0 0.2em } h2 span { font-weight: normal; color: #555 }
 svg { width: 25%; min-width: 280px } text { font-size: 11px; fill: #555 }
 line { stroke: #ddd } polyline { fill: none; stroke: currentColor }
-.service { color: #999; stroke-width: 2.5 } .candidate { color: #0b5cad } .refused { color: #b3261e })";
+.service { color: #999; stroke-width: 2.5 } .candidate { color: #0b5cad } .refused { color: #b3261e }
+.recorded { color: #b36b00; stroke-dasharray: 4 2 })";
 
 // The least of 1, 2 or 5 times a power of ten that divides `top` into at most five.
 double grid_step(double top) {
@@ -226,8 +220,9 @@ double grid_step(double top) {
 }
 
 std::string plot(const TrialCase& tried, const PlottedQuantity& quantity) {
-  const std::array runs{std::pair{"service", &tried.in_service.trace},
-                        std::pair{"candidate", &tried.candidate.trace}};
+  std::vector<std::pair<std::string_view, const std::vector<Sensors>*>> runs{
+      {"service", &tried.in_service.trace}, {"candidate", &tried.candidate.trace}};
+  if (tried.recorded) runs.emplace_back("recorded", &tried.recorded->trace);
   double top = 0.1;
   std::size_t points = 1;
   for (const auto& [kind, trace] : runs) {
@@ -262,14 +257,21 @@ std::string plot(const TrialCase& tried, const PlottedQuantity& quantity) {
   return svg + "</svg>";
 }
 
-std::string row(std::string_view name, std::string_view law, const LawRun& run) {
-  return fmt::format("{:8}{:20}{:10.1f}{:12.1f}{:13.1f}{:17.0f}{:16.2f}{}\n", name, law,
-                     run.energy_kwh, run.top_speed_percent, run.top_torque_percent,
-                     run.pitch_travel_deg, in_us(run.longest_step),
+std::string row(const LawTrial& trial, std::string_view name, std::string_view law,
+                const LawRun& run) {
+  std::string text =
+      fmt::format("{:8}{:20}{:10.1f}{:12.1f}{:13.1f}{:17.0f}", name, law, run.energy_kwh,
+                  run.top_speed_percent, run.top_torque_percent, run.pitch_travel_deg);
+  if (trial.is_replay) return text + (run.refusal ? "  trips " + *run.refusal : "") + '\n';
+  return fmt::format("{}{:16.2f}{}\n", text, in_us(run.longest_step),
                      run.refusal ? "  ended early" : "");
 }
 
 std::string verdict(const LawTrial& trial) {
+  if (trial.is_replay) {
+    return trial.refusal ? fmt::format("{} trips {}.", trial.candidate, *trial.refusal)
+                         : fmt::format("{} does not trip in this flow.", trial.candidate);
+  }
   if (trial.refusal) return fmt::format("{} is refused: {}.", trial.candidate, *trial.refusal);
   return fmt::format(
       "{} passes: it is deterministic, in range, bumpless, and within {:.0f} us a step.",
@@ -277,6 +279,14 @@ std::string verdict(const LawTrial& trial) {
 }
 
 }  // namespace
+
+void LawRun::add_cycle(Duration cycle, double speed, double torque, double power_w,
+                       double pitch_change_deg) {
+  energy_kwh += power_w * in_s(cycle) / 3.6e6;
+  top_speed_percent = std::max(top_speed_percent, 100 * speed);
+  top_torque_percent = std::max(top_torque_percent, 100 * torque);
+  pitch_travel_deg += std::abs(pitch_change_deg);
+}
 
 LawTrial try_law(const InstalledLaw& candidate, const InstalledLaw& in_service,
                  const Timing& timing, const Ratings& ratings, const SignalTable& signals) {
@@ -298,11 +308,12 @@ LawTrial try_law(const InstalledLaw& candidate, const InstalledLaw& in_service,
 
 std::string trial_table(const LawTrial& trial) {
   std::string text =
-      fmt::format("{:8}{:20}{:>10}{:>12}{:>13}{:>17}{:>16}\n", "case", "law", "kWh", "top speed %",
-                  "top torque %", "pitch travel deg", "longest step us");
+      fmt::format("{:8}{:20}{:>10}{:>12}{:>13}{:>17}{}\n", "case", "law", "kWh", "top speed %",
+                  "top torque %", "pitch travel deg", trial.is_replay ? "" : " longest step us");
   for (const TrialCase& each : trial.cases) {
-    text += row(each.name, trial.candidate, each.candidate) +
-            row("", trial.in_service, each.in_service);
+    text += row(trial, each.name, trial.candidate, each.candidate) +
+            row(trial, "", trial.in_service, each.in_service);
+    if (each.recorded) text += row(trial, "", "as recorded", *each.recorded);
   }
   return text + verdict(trial) + '\n';
 }
@@ -314,7 +325,8 @@ std::string trial_html(const LawTrial& trial) {
       R"(<p class="{3}">{4}</p>)",
       trial.candidate, style, trial.in_service, trial.refusal ? "refused" : "", verdict(trial));
   for (const TrialCase& each : trial.cases) {
-    html += fmt::format("<h2>{} <span>{}.</span></h2>", each.name, each.description);
+    html += fmt::format("<h2>{} <span>{}.{}</span></h2>", each.name, each.description,
+                        each.recorded ? " The dashed line is the recording." : "");
     for (const PlottedQuantity& quantity : quantities) html += plot(each, quantity);
   }
   return html + fmt::format("<pre>{}</pre>\n", trial_table(trial));

@@ -25,6 +25,10 @@ struct LawRun {
   double pitch_travel_deg = 0;
   Duration longest_step{};
   std::optional<std::string> refusal;  // the run ends there
+
+  // The speed and torque are as shares of their ratings.
+  void add_cycle(Duration cycle, double speed, double torque, double power_w,
+                 double pitch_change_deg);
 };
 
 struct TrialCase {
@@ -32,6 +36,7 @@ struct TrialCase {
   std::string_view description;
   LawRun candidate;
   LawRun in_service;
+  std::optional<LawRun> recorded{};  // what a real turbine did
 };
 
 struct LawTrial {
@@ -40,6 +45,7 @@ struct LawTrial {
   Duration step_limit{};
   std::vector<TrialCase> cases;
   std::optional<std::string> refusal;  // of the candidate: the first reason, with its case
+  bool is_replay = false;              // which times no step; see law_replay.hpp
 };
 
 // Installs a LawGuard, so no other may exist.
