@@ -19,9 +19,9 @@ CYCLES_PER_S = 100
 # Cycle 1 is at OpenFAST's time zero, and what the PLC measures then takes a cycle to arrive.
 CYCLE_OF_TIME_ZERO = 2
 
-# OpenFAST's name, its factor to the recording's unit, and the tolerance. That is the PLC's resolution
-# and the log's last digit. Pitch and power also pass between the two programs one step late, in
-# which the blades turn by up to 0.1 degrees, and the power changes by under 1% of the rating.
+# OpenFAST's name, its factor to the recording's unit, and the tolerance. That is the PLC's
+# resolution and the log's last digit. Pitch and power also pass between the two programs one step
+# late, in which the blades turn by up to 0.1 degrees, and the power by under 1% of the rating.
 SIGNALS = {
     "flow (m/s)": ("Wind1VelX", 1, 0.002),
     "rotor_speed (rad/s)": ("RotSpeed", math.pi / 30, 0.002),
@@ -41,7 +41,8 @@ class InOpenFast(unittest.TestCase):
         log = columns_of(folder / "1-hz" / "MHK_RM1_Floating.out")
         with (folder / "1-hz" / "recording.csv").open() as file:
             rows = list(csv.DictReader(file))
-        self.assertEqual([round(float(row["time (s)"]) * 100) for row in rows], [*range(-6000, 3001)])
+        offsets = [round(float(row["time (s)"]) * CYCLES_PER_S) for row in rows]
+        self.assertEqual(offsets, [*range(-6000, 3001)])
         outcomes = [row["unit.outcome"] for row in rows]
         self.assertEqual(outcomes, ["commanded"] * 5997 + ["missed"] * 4 + ["stopped"] * 3000)
         self.assertGreater(float(rows[6000]["power (W)"]), 490_000)
@@ -52,11 +53,12 @@ class InOpenFast(unittest.TestCase):
         logged = {time // step: row for time, row in by_time.items() if time % step == 0}
         self.assertGreaterEqual(len(logged), 900)
         # OpenFAST's case has no brake, so it logs the brake's work as the generator's.
-        unbraked = {at: row for at, row in logged.items() if float(row["rotor_speed (rad/s)"]) > 0.1}
+        unbraked = {at: it for at, it in logged.items() if float(it["rotor_speed (rad/s)"]) > 0.1}
         self.assertGreater(len(unbraked), 620)
         for name, (its_name, factor, tolerance) in SIGNALS.items():
             compared = unbraked if its_name == "GenPwr" else logged
-            worst = max(abs(float(row[name]) - log[its_name][at] * factor) for at, row in compared.items())
+            truth = [value * factor for value in log[its_name]]
+            worst = max(abs(float(row[name]) - truth[at]) for at, row in compared.items())
             print(f"{name} differs by {worst:.4f} at most")
             with self.subTest(name):
                 self.assertLessEqual(worst, tolerance)

@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "core/schedule/turbine_type.hpp"
 #include "lab/sim/law_trial.hpp"
 #include "lab/sim/recorded_readings.hpp"
 
