@@ -21,7 +21,7 @@ struct Stamp {
 };
 
 // Where one copy of a frame goes, and from which of the node's sockets.
-struct Route {
+struct DatagramRoute {
   Address address;
   NetworkIndex network = 0;
 };
@@ -38,8 +38,8 @@ struct Datagram {
   bool has_command = false;     // one of its rows is a vote with a ballot
   std::uint32_t second_ip = 0;  // of `to`, if both ends are on network 1
 
-  [[nodiscard]] Bounded<Route, 2> routes() const {
-    Bounded<Route, 2> all;
+  [[nodiscard]] Bounded<DatagramRoute, 2> routes() const {
+    Bounded<DatagramRoute, 2> all;
     all.push_back({address, 0});
     if (second_ip != 0) {
       all.push_back({{second_ip, address.port}, 1});

@@ -44,11 +44,11 @@ Packet& SimulatedNetwork::pack(Bytes bytes, NetworkIndex network) {
 
 std::size_t SimulatedNetwork::send(Instance from, const Datagram& frame, MachineLinks& sender) {
   const auto routes = frame.routes();
-  for (const Route route : routes) send_on(route, from, frame, sender);
+  for (const DatagramRoute route : routes) send_on(route, from, frame, sender);
   return routes.size() * frame.bytes.size();
 }
 
-void SimulatedNetwork::send_on(Route route, Instance from, const Datagram& frame,
+void SimulatedNetwork::send_on(DatagramRoute route, Instance from, const Datagram& frame,
                                MachineLinks& sender) {
   const Instance to{frame.to, frame.host};
   const auto& healthy = env_.scenario.network;

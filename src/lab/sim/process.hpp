@@ -36,7 +36,7 @@ class SimulatedProcess : public PacketReceiver, private EventHandler, private Co
 
   // From now on it works only while it has one of these cores, and pays the scenario's costs there.
   // It then keeps the production ControllerPace, and has the priorities of a real controller.
-  void share(CorePool& pool, HostPressure& pressure) {
+  void share(CorePool& pool, HostPressure<>& pressure) {
     pool_ = &pool;
     pressure_ = &pressure;
   }
@@ -181,7 +181,7 @@ class SimulatedProcess : public PacketReceiver, private EventHandler, private Co
   bool has_core_ = false;
   CorePool* pool_ = nullptr;            // null if it has a core to itself
   std::optional<ControllerPace> pace_;  // from here to `work_left_`, only with a pool
-  HostPressure* pressure_ = nullptr;
+  HostPressure<>* pressure_ = nullptr;
   ControllerPace::Rest rest_;
   int asked_with_ = 0;  // the precedence
   bool is_joining_ = true;

@@ -28,6 +28,7 @@ extern "C" const char edata;  // the linker puts it amid the program's global va
 namespace tidal::os {
 namespace {
 
+using SharedPressure = HostPressure<std::atomic<LocalTime>>;
 using Libraries = std::map<TurbineId, law::LibraryKeeper>;
 
 // A call that is late holds up no other controller, so its budget can leave much slack.
@@ -96,7 +97,7 @@ struct ProcessParts {
   ProcessParts(const ControllerArgs& args, const ChildContext& context)
       : records(context.ring(args.node.records)),
         status(context.shared<ControllerStatus>(args.status)),
-        pressure(context.shared<HostPressure>(args.pressure)),
+        pressure(context.shared<SharedPressure>(args.pressure)),
         port(address_of(args.node.units.front()), 1, context.lab(),
              Port::delayed_for_a_turbine * (1 + args.node.units.size() / 8)) {
     port.filter_junk();
@@ -108,7 +109,7 @@ struct ProcessParts {
 
   RecordRing records;
   ControllerStatus& status;
-  HostPressure& pressure;
+  SharedPressure& pressure;
   Port port;
 };
 
@@ -348,7 +349,7 @@ class HostedController {
   Instance self_;
   const LabMemory* lab_;
   ControllerStatus& status_;
-  HostPressure& pressure_;
+  SharedPressure& pressure_;
   Port& port_;
   HeldFrames held_;
   Semaphore save_finished_;
