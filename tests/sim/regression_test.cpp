@@ -343,6 +343,14 @@ TEST(Regression, ASavedLimitOutlivesOldDisksAndChangesOfTheExportLimit) {
   }
 }
 
+TEST(Regression, ADiskThatAForcePassedOverDoesNotBlockTheNextColdStart) {
+  for (const char* what : {"replica", "disk"}) {
+    const sim::Run run = run_to_recovery(load_scenario(fmt::format(
+        TIDAL_SOURCE_DIR "/tests/sim/scenarios/{}-returns-after-a-forced-start.toml", what)));
+    EXPECT_TRUE(run.passed()) << what << '\n' << summarize(run);
+  }
+}
+
 // Host 2 never saves the curtailment that is among `events`. The other two do, and then lose it.
 void expect_held_when_two_disks_roll_back(std::string_view events) {
   const auto run = play(fmt::format(R"({{at_s = 0, do = "full_disk", target = "host:2"}}, {},

@@ -3,6 +3,8 @@
 
 #include "fuzz/insider.hpp"
 
+#include "core/unit/ancestry.hpp"
+
 namespace tidal::fuzz {
 namespace {
 
@@ -196,6 +198,39 @@ TEST(ColdStartTally, DoubtsTheNewestDisksIfTheyForkedBeforeAnOrderThatAnotherHas
     EXPECT_EQ(disagree({next, next, locked}, {100}), !parent.setpoint_state.locks.is_locked());
     EXPECT_FALSE(disagree({next, next, old}, {100}));
   }
+}
+
+TEST(ColdStartTally, PassesOverWhatAForceGaveUpUnlessSomethingShowedALoss) {
+  DiskReport old = disk_of(1, {100});
+  old.setpoint_state.seal.top = Mark{5};
+  DiskReport missing = old;
+  missing.setpoint_state.seal.top = Mark{7};
+  missing.setpoint_state.in_force.setpoints.power_limit_w = 111'000;
+  const auto forced_from = [&](const DiskReport& second, Version durable) {
+    ColdStartTally tally;
+    tally.add(old);
+    tally.add(second);
+    DiskReport next = disk_of(2, {500}, 1);
+    next.setpoint_state = tally.initial_state({}, Hash{8}).setpoint_state;
+    if (tally.shows_no_loss(durable)) override_last_ancestor(next.setpoint_state.ancestry);
+    next.setpoint_state.seal.top = Mark{9};
+    return next;
+  };
+  const auto is_blocked = [&](const DiskReport& next) {
+    return disagree({next, next, missing}, {100});
+  };
+  const Version seen = old.setpoint_state.version;
+  EXPECT_FALSE(is_blocked(forced_from(old, seen)));
+  EXPECT_TRUE(is_blocked(forced_from(old, {seen.generation, seen.revision + 1})));
+  EXPECT_TRUE(is_blocked(forced_from(DiskReport{}, seen)));
+  ColdStartTally later;
+  DiskReport twice = forced_from(old, seen);
+  later.add(twice);
+  twice.setpoint_state = later.initial_state({}, Hash{9}).setpoint_state;
+  EXPECT_FALSE(is_blocked(twice));
+  DiskReport objected = forced_from(old, seen);
+  join_ancestor(objected.setpoint_state, {old.setpoint_state.generation_id, Mark{6}});
+  EXPECT_TRUE(is_blocked(objected));
 }
 
 TEST(ColdStartTally, PassesOverOneDiskFromBeforeAllThatTheOthersRemember) {

@@ -18,7 +18,9 @@ void erase(Ancestry& ancestry, GenerationId generation) {
   Ancestry rest{ancestry.forgotten_top};
   for (std::size_t index = 0; index < ancestry.points.size(); ++index) {
     const HistoryPoint point = ancestry.points[index];
-    if (point.generation != generation) append(rest, point, is_joined(ancestry, index));
+    if (point.generation == generation) continue;
+    append(rest, point, is_joined(ancestry, index));
+    if (is_overridden(point.generation, ancestry)) override_last_ancestor(rest);
   }
   ancestry = rest;
 }
@@ -72,6 +74,17 @@ bool has_forked_from(HistoryPoint point, GenerationId generation, const Ancestry
 }
 
 void add_ancestor(SetpointState& state, HistoryPoint point) { add(state, point, /*joins=*/false); }
+
+void override_last_ancestor(Ancestry& ancestry) {
+  ancestry.overridden |= static_cast<std::uint8_t>(1U << ancestry.points.size() >> 1U);
+}
+
+bool is_overridden(GenerationId generation, const Ancestry& ancestry) {
+  const auto* const point =
+      std::ranges::find(ancestry.points, generation, &HistoryPoint::generation);
+  return point != ancestry.points.end() &&
+         (ancestry.overridden >> (point - ancestry.points.begin()) & 1U) != 0;
+}
 
 void join_ancestor(SetpointState& state, HistoryPoint point) { add(state, point, /*joins=*/true); }
 

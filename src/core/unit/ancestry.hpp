@@ -23,6 +23,13 @@ bool has_forked_from(HistoryPoint point, GenerationId generation, const Ancestry
 // For a cold start from that point.
 void add_ancestor(SetpointState& state, HistoryPoint point);
 
+// For a cold start that was forced from the point which has just been added.
+void override_last_ancestor(Ancestry& ancestry);
+
+// Whether a force has given up all that this generation saved later. That ends if a confirmation
+// joins a later point of it, since a gateway has then shown a loss.
+bool is_overridden(GenerationId generation, const Ancestry& ancestry);
+
 // For a confirmation that has retaken what was saved there.
 void join_ancestor(SetpointState& state, HistoryPoint point);
 

@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "core/unit/ancestry.hpp"
 #include "core/unit/automatic_restart.hpp"
 #include "core/unit/membership.hpp"
 #include "core/unit/seal.hpp"
@@ -468,6 +469,8 @@ void BaseSearch::start_cold(const ColdStartTally& tally, const Outlook& replica,
   GroundState state = tally.initial_state(configuration, unique(replica));
   const Timing& timing = replica.topology.timetable.timing;
   redate_restarts(state.setpoint_state, state.cycle, timing.cycle);
+  if (forced && !lost_a_host && tally.shows_no_loss(replica.sample.feedback.durable))
+    override_last_ancestor(state.setpoint_state.ancestry);
   if (forced && timing.restart) spend_restarts(state.setpoint_state, state.cycle);
   if (holds_for_locks_ && !replica.topology.gateways.empty()) begin_hold(state.setpoint_state.seal);
   end_move(state, replica);

@@ -51,7 +51,14 @@ ColdStartBlock ColdStartTally::blocked_by(Version durable) const {
   return is_best_disk_unrelated(durable) ? ColdStartBlock::disks_disagree : ColdStartBlock::none;
 }
 
+bool ColdStartTally::shows_no_loss(Version durable) const {
+  const GenerationId best = best_.generation_id;
+  return disks() == 2 && best != GenerationId{} &&
+         std::ranges::count(disks_, best, &Disk::id) == 2 && best_.version >= durable;
+}
+
 bool ColdStartTally::would_lose_orders_of(const Disk& disk) const {
+  if (is_overridden(disk.id, best_.ancestry)) return false;
   const SealedState& other = disk.state;
   const bool differs = other.values.setpoints != best_.in_force.setpoints ||
                        other.values.locks.held != best_.locks.held ||

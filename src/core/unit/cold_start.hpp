@@ -15,6 +15,9 @@
 // unit is blocked too. So it is if another disk has other values from a branch that the best has
 // not taken in (ancestry.hpp), since that disk may have their last copy.
 //
+// An engineer who forces a start without one disk gives up whatever only that disk has. If nothing
+// then showed a loss, the unit remembers the force, and that disk does not block it on its return.
+//
 // Stops, locks, moves and generations are all ordered by cycles, so the base is dated after
 // everything on those disks.
 #pragma once
@@ -63,6 +66,9 @@ class ColdStartTally {
 
   // Why the disks so far are not enough, if they are not.
   [[nodiscard]] ColdStartBlock blocked_by(Version durable) const;
+
+  // Whether two disks are of one generation, and the turbine has seen nothing later than they have.
+  [[nodiscard]] bool shows_no_loss(Version durable) const;
 
   // No earlier generation can have confirmed a cycle after this state's. `unique` sets the new one
   // apart from every other.

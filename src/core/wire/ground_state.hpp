@@ -108,6 +108,8 @@ struct Ancestry {
   Bounded<HistoryPoint, limits::ancestors> points;  // oldest first
   // A bit for each point that a confirmation has joined. The others were the unit's own states.
   Since<13, std::uint8_t> joined{};
+  // A bit for each point from which a start was forced; see core/unit/cold_start.hpp.
+  std::uint8_t overridden = 0;
   static_assert(limits::ancestors <= 8);
 
   friend bool operator==(const Ancestry&, const Ancestry&) = default;
