@@ -154,6 +154,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [migration](migration.md): opening what earlier releases stored
 - [regrouping](regrouping.md): giving an existing site groups, and the default size of a group
 - [sizing-hosts](sizing-hosts.md): the cores, memory and link rates that the plan asks for
+- [overridden-disks](overridden-disks.md): a disk that a forced start passed over
 - [one-harness](one-harness.md): where each outside check now lives, and [its runs](promise-check-runs.md)
 - [tests-under-steal](tests-under-steal.md): which tests fail when the machine withholds CPU, and why
 - [where-the-time-goes](where-the-time-goes.md): the cycle and the cores of 1,000 turbines with a host dead, beside the least that they could need

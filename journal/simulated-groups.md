@@ -35,7 +35,7 @@ than before groups. About five of those points are the replicas' checksums, whic
 | The simulated lanes of a core did not keep one order or rest together, as real ones do. | [SEED-6](bugs/seed-6.md), [SEED-8](bugs/seed-8.md) | They take the real lane's steps. SEED-6 showed just before that change, and not after it. |
 | The array's skew after a cold start had a long tail. | `Skew.AColdStartDoesNotLoseATripAtEachLink`, at 282 µs against its 270 | See below. |
 
-[SEED-1](bugs/seed-1.md) and [SEED-2](bugs/seed-2.md) still show, since groups leave the rule of a forced start as it was.
+[SEED-1](bugs/seed-1.md) and [SEED-2](bugs/seed-2.md) still showed, since groups left the rule of a forced start as it was. They were [fixed later](overridden-disks.md).
 
 **The skew.** We first took it for an effect of the lift. But the code from before groups gave up to 304 µs with other seeds. A cold clock ignored a neighbour that was ahead by less
 than the reading's error, and jumped to one that was just beyond it. These are 100 turbines on a network of 60 to 150 µs:

@@ -4,7 +4,7 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-52 are open. Of those, 4 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+50 are open. Of those, 4 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
 ## Open: tried, and not fixed in full (42)
 
@@ -54,21 +54,19 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - 400 turbines under ROSCO, which 3bddfc9d nearly carried, now stop without any fault ([TOLL-1](toll-1.md))
 - Five promises are weaker than in 793f886a, and are neither restored nor accepted ([WEAKER-1](weaker-1.md))
 
-## Open: not reached (10)
+## Open: not reached (8)
 
 **Found since the audit**
 - After forced starts, a unit can stay blocked as `disks_disagree` ([LISTED-27](listed-27.md))
 - Hosts that lose each other stop turbines that all still reach ([LISTED-42](listed-42.md))
 - After three steps of a rotation without a reload, the manual's remedy fails ([QUAY-5](quay-5.md))
-- A unit stays blocked when a replica that a force passed over returns with an order ([SEED-1](seed-1.md))
-- A unit stays blocked when a disk that a force passed over returns in a power cut ([SEED-2](seed-2.md))
 - Thousands of orders a second to one group crowd out its restarts ([SEED-9](seed-9.md))
 - A controller's account of its replicas and their saves is under no checksum ([SHOAL-8](shoal-8.md), no test yet)
 - The judges check only part of an automatic restart, and trust a turbine's word on a proof test ([SHOAL-9](shoal-9.md), no test yet)
 - After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
 - The simulator's oracle flags an order that a power cut lost before it was saved ([WRACK-1](wrack-1.md))
 
-## Fixed (932)
+## Fixed (934)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -909,6 +907,8 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A slow power meter and a flow meter that reads high get a sound speed sensor called stuck ([ROTOR-6](rotor-6.md))
 - The outside audit breaks P4 with 400 turbines ([SCALE-1](scale-1.md))
 - The doctor fails beside a turbine's side of one's own, and a long trail outlasts an upgrade's wait ([SCALE-5](scale-5.md))
+- A unit stays blocked when a replica that a force passed over returns with an order ([SEED-1](seed-1.md))
+- A unit stays blocked when a disk that a force passed over returns in a power cut ([SEED-2](seed-2.md))
 - A paused replica's old sample makes a gateway take a lifted stop for a lost one ([SEED-3](seed-3.md))
 - A figure without a sample reads 0, and a misspelt limit is refused only after the run ([SEED-4](seed-4.md))
 - The checker blames a survivor that was shed for not asking for the stop ([SEED-5](seed-5.md))

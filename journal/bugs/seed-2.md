@@ -1,6 +1,6 @@
 # SEED-2: A unit stays blocked when a disk that a force passed over returns in a power cut
 
-**State:** open, not reached
+**State:** fixed
 
 **Found by:** 4,000 new seeds of the simulator: `tidal campaign --seeds 7710270110500757`.
 
@@ -8,8 +8,8 @@
 
 **Cause:** It is that of [LISTED-27](listed-27.md). Revision 18 reached only the disk of host 2, which was then killed. The simulated engineer forced a start from revision 17, and the other two disks saved revisions 18 to 21 of the new generation. The unit had lost its members again before host 2 returned, so the next cold start found that disk's revision and blocked. The scenario has no engineer after that.
 
-**Fix:** None, for the reason that LISTED-27 gives. The unit says why it waits.
+**Fix:** A forced start marks the generation that it overrides, if its two disks agree and the turbine has seen nothing later. A disk of that generation then blocks no cold start. See [the reasons](../overridden-disks.md).
 
-**Test:** `tests/open_bugs/scenarios/disk-returns-after-a-forced-start.toml`, which is the seed's history in short.
+**Test:** `Regression.ADiskThatAForcePassedOverDoesNotBlockTheNextColdStart` plays its case, tests/sim/scenarios/disk-returns-after-a-forced-start.toml. `ColdStartTally.PassesOverWhatAForceGaveUpUnlessSomethingShowedALoss` holds the limits of the rule.
 
-**Cost:** none
+**Cost:** One byte in a unit's state, once it has made a cold start.
