@@ -344,10 +344,13 @@ TEST(Regression, ASavedLimitOutlivesOldDisksAndChangesOfTheExportLimit) {
 }
 
 TEST(Regression, ADiskThatAForcePassedOverDoesNotBlockTheNextColdStart) {
-  for (const char* what : {"replica", "disk"}) {
-    const sim::Run run = run_to_recovery(load_scenario(fmt::format(
-        TIDAL_SOURCE_DIR "/tests/sim/scenarios/{}-returns-after-a-forced-start.toml", what)));
-    EXPECT_TRUE(run.passed()) << what << '\n' << summarize(run);
+  const std::string folder = TIDAL_SOURCE_DIR "/tests/sim/scenarios/";
+  // Only the first was drawn by the campaign, and so ends with its closing setpoint.
+  for (const sim::Run& run :
+       {run_to_recovery(load_scenario(folder + "replica-returns-after-a-forced-start.toml")),
+        simulate(load_scenario(folder + "disk-returns-after-a-forced-start.toml"))}) {
+    EXPECT_TRUE(run.passed()) << summarize(run);
+    EXPECT_TRUE(run.report.uncommanded_turbines.empty()) << summarize(run);
   }
 }
 
