@@ -17,7 +17,7 @@ export interface PlotProps {
   span: readonly [from: number, to: number];
   lines: readonly Line[];
   /** The scale shows at least this much, so that noise is not magnified. */
-  atLeast: readonly [least: number, most: number];
+  atLeast?: readonly [least: number, most: number];
   per: number;
   rules?: readonly number[];
   onCursor?: (index: number | undefined) => void;
@@ -31,6 +31,9 @@ export function timesOf({ utc_ms, step_ms }: { utc_ms: readonly number[]; step_m
 
 /** The room for a scale's labels. The style sheet leaves the same beside strips and time axes. */
 const scale_rem = 3.25;
+
+const scaleLabel = (value: number) =>
+  `${value}`.length > 6 ? Number(value.toPrecision(4)).toExponential() : `${value}`;
 
 const styleOf = (name: string) => getComputedStyle(document.documentElement).getPropertyValue(name);
 
@@ -89,7 +92,9 @@ function optionsFor(element: HTMLElement, latest: { current: PlotProps }): uPlot
     ...(isOrder && { dash: [rem / 3, rem / 4], paths: uPlot.paths.stepped!({ align: 1 }) }),
   });
   const range: uPlot.Range.Function = (_, least, most) => {
-    const [low, high] = latest.current.atLeast;
+    const { atLeast } = latest.current;
+    if (!atLeast) return uPlot.rangeNum(least ?? 0, most ?? 1, 0.1, true);
+    const [low, high] = atLeast;
     return [Math.min(low, least ?? low), Math.max(high, most ?? high)];
   };
   return {
@@ -111,7 +116,7 @@ function optionsFor(element: HTMLElement, latest: { current: PlotProps }): uPlot
         stroke: styleOf("--muted"),
         ticks: { show: false },
         grid: { stroke: styleOf("--rule"), width: 1 },
-        values: (_, splits) => splits.map((value) => `${value / per}`),
+        values: (_, splits) => splits.map((value) => scaleLabel(value / per)),
       },
     ],
     hooks: {
