@@ -1,7 +1,7 @@
-// The disk of a group's controller: one file, with a store for each of the group's units.
+// The disk of a group's controller: one file, with the state of each of the group's units.
 //
-// Each unit has two slots of its own, so a torn write or a bad block costs no other unit anything.
-// One sync covers all that were written before it. A retired unit keeps its place.
+// A group of one has a Store. A larger group has a BlockLog, so that an order to all its units
+// writes a few neighbouring blocks, and not one for each. A retired unit keeps its state.
 //
 // Every slot says how large the group is, and its value names its unit. A file that was written for
 // another group is never read as empty and never written to, since it may hold the only copy of a
@@ -12,6 +12,7 @@
 
 #include "core/base/group.hpp"
 #include "core/wire/ground_state.hpp"
+#include "os/block_log.hpp"
 #include "os/store.hpp"
 
 namespace tidal::os {
@@ -42,12 +43,17 @@ class GroupStore {
  private:
   using UnitStore = StoreOf<DiskState>;
 
-  void check_owner(const UnitStore& store, TurbineId unit);
+  void load_alone(File& file, Formats formats);
+  void load_shared(File& file, Formats formats);
+  [[nodiscard]] std::optional<DiskState> stored(TurbineId unit) const;
+  void check_owner(TurbineId unit);
 
-  File& file_;
   Group group_;
   std::uint32_t site_;
-  std::deque<UnitStore> stores_;  // the group's, and then any beyond them that could not be loaded
+  // Of a group of one: its own, and then any beyond it that could not be loaded.
+  std::deque<UnitStore> stores_;
+  std::optional<BlockLog> log_;  // of a larger group
+  LoadTrouble trouble_;          // of that
   std::optional<StoreOwner> foreign_;
   std::optional<int> other_first_;  // of a group of the same size, whose file this is
   bool is_loaded_ = true;

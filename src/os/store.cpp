@@ -10,41 +10,16 @@
 #include <thread>
 #include <vector>
 
-#include "core/base/hash.hpp"
 #include "os/fault_injection.hpp"
+#include "os/slot.hpp"
 
 namespace tidal::os {
 namespace {
-
-// Follows the checksum, which covers this header and the value.
-struct SlotHeader {
-  Format format = 0;
-  std::uint8_t other_stores = 0;  // in the same file
-  std::uint64_t sequence = 0;
-  std::uint32_t value_bytes = 0;
-};
-
-struct SlotContents {
-  SlotHeader header;
-  Bytes value;
-};
 
 std::size_t slot_bytes(std::size_t most_value_bytes) {
   static_assert(sizeof(Hash) + max_encoded_bytes<SlotHeader>() == Store::header_bytes);
   const std::size_t needed = Store::header_bytes + most_value_bytes;
   return (needed + Store::block_bytes - 1) / Store::block_bytes * Store::block_bytes;
-}
-
-std::optional<SlotContents> contents_of(Bytes slot) {
-  Decoder decoder{slot};
-  Hash checksum{};
-  SlotHeader header;
-  decoder.get(checksum);
-  if (!decoder.get(header) || header.value_bytes > decoder.rest().size()) return std::nullopt;
-  const Bytes covered =
-      slot.subspan(sizeof(Hash), max_encoded_bytes<SlotHeader>() + header.value_bytes);
-  if (hash_bytes(covered) != checksum) return std::nullopt;
-  return SlotContents{header, covered.last(header.value_bytes)};
 }
 
 Descriptor open_folder(const std::filesystem::path& folder) {
@@ -92,20 +67,13 @@ std::size_t Store::file_bytes(std::size_t most_value_bytes) {
 }
 
 void Store::require_same_layout(const std::filesystem::path& folder) const {
-  if (!foreign_layout_) return;
-  throw InputError(folder.string() + " was saved by a group of " +
-                   std::to_string(*foreign_layout_) +
-                   ", but the config puts its turbine in a group of " + std::to_string(place_.of) +
-                   regrouping_advice);
+  require_layout(folder, foreign_layout_, place_.of);
 }
 
 void Store::require_loaded(const std::filesystem::path& folder) const {
   require_readable(folder, foreign_format_);
   require_same_layout(folder);
-  if (!read_error_) return;
-  throw std::system_error(*read_error_, std::generic_category(),
-                          "the store in " + folder.string() +
-                              " cannot be read, and is untouched; mend its owner or its disk");
+  require_no_read_error(folder, read_error_);
 }
 
 bool Store::write(Bytes value, Format format) {
@@ -122,9 +90,8 @@ bool Store::write(Bytes value, Format format) {
   return written_;
 }
 
-bool Store::sync() { return finish_sync(prepare_sync() && file_.sync()); }
-
-bool Store::finish_sync(bool synced) {
+bool Store::sync() {
+  bool synced = prepare_sync() && file_.sync();
   if (synced) found_unsynced_ = false;
   if (synced && written_ && is_outranked()) synced = false;
   if (synced && written_) free_slot_ = 1 - free_slot_;
@@ -141,11 +108,7 @@ bool Store::prepare_sync() {
 }
 
 void Store::fill_slot(Format format, Bytes value) {
-  Encoder covered{std::span{slot_}.subspan(sizeof(Hash))};
-  covered.put(SlotHeader{format, static_cast<std::uint8_t>(place_.of - 1), sequence_,
-                         static_cast<std::uint32_t>(value.size())});
-  covered.put_raw(value);
-  Encoder{slot_}.put(hash_bytes(covered.bytes()));
+  write_slot(slot_, {format, static_cast<std::uint8_t>(place_.of - 1), sequence_}, value);
 }
 
 // Somebody may have put another copy of the file in its place. If a restart would prefer that

@@ -36,7 +36,8 @@ class File {
   virtual bool sync() = 0;
 };
 
-// Stores of one size may share a file, one after another. See os/group_store.hpp.
+// Where in its file a store lies. A group of one looks at all the places that a larger group's file
+// has; see os/group_store.hpp.
 struct StorePlace {
   std::size_t index = 0;
   std::size_t of = 1;
@@ -82,12 +83,6 @@ class Store {
   bool write(Bytes value, Format format);
   bool sync();
 
-  // Stores that share a file can share its sync. Each calls the first before it, and the second
-  // after. A write makes a sync of its own while `is_found_unsynced`.
-  bool prepare_sync();
-  bool finish_sync(bool synced);
-  [[nodiscard]] bool is_found_unsynced() const { return found_unsynced_; }
-
  protected:
   void mark_unreadable() { foreign_format_ = found_format_; }
 
@@ -95,6 +90,7 @@ class Store {
   [[nodiscard]] std::size_t offset_of(std::size_t slot) const {
     return (2 * place_.index + slot) * slot_.size();
   }
+  bool prepare_sync();
   void fill_slot(Format format, Bytes value);
   bool is_outranked();
 
@@ -135,11 +131,8 @@ class StoreOf : private Store {
     const Format format = std::max(format_to_save(value), at_least);
     return Store::write(Encoded<T>{value, format}.bytes(), format);
   }
-  using Store::finish_sync;
   using Store::foreign_format;
-  using Store::is_found_unsynced;
   using Store::is_loaded;
-  using Store::prepare_sync;
   using Store::read_error;
   using Store::require_loaded;
   using Store::require_same_layout;

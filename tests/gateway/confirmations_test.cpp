@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "apps/cli/status_pages.hpp"
-#include "gateway/locks/witness_file.hpp"
+#include "gateway/locks/witness_keeper.hpp"
 #include "gateway/locks_fixture.hpp"
 #include "gateway/monitoring/snapshot.hpp"
 #include "gateway/monitoring/status.hpp"

@@ -4,7 +4,7 @@
 
 #include "apps/cli/status_pages.hpp"
 #include "client/backup_history.hpp"
-#include "gateway/locks/witness_file.hpp"
+#include "gateway/locks/witness_keeper.hpp"
 #include "gateway/locks_fixture.hpp"
 #include "gateway/modbus/device.hpp"
 #include "gateway/orders/json.hpp"

@@ -7,7 +7,7 @@
 #include <future>
 
 #include "core/control/shipped_laws.hpp"
-#include "gateway/locks/witness_file.hpp"
+#include "gateway/locks/witness_keeper.hpp"
 #include "gateway/store/database.hpp"
 #include "gateway/store/ledger_file.hpp"
 #include "migration/folders/gateway_files.hpp"

@@ -8,7 +8,7 @@
 
 #include <set>
 
-#include "gateway/locks/witness_file.hpp"
+#include "gateway/locks/witness_keeper.hpp"
 #include "gateway/store/database.hpp"
 #include "migration/folders/migrate.hpp"
 #include "migration/old_data.hpp"

@@ -186,7 +186,6 @@ void Controller::rebuild(HostedReplica& member, LocalTime now) {
                                                .guard = start_.guard,
                                                .hosted_laws = unit.hosted_laws,
                                                .first_law = unit.first_law,
-                                               .disk_turn = start_.disk_turn,
                                                .build = start_.build,
                                                .holds_for_locks = start_.holds_for_locks},
                                   links_.endpoint());

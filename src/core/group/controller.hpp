@@ -32,7 +32,6 @@ struct ControllerStart {
   Laws laws;  // they outlive the controller, as do the hosted ones
   Guard guard = unguarded;
   Sync sync = Sync::on;
-  std::uint8_t disk_turn = 0;  // see Replica::awaits_disk_turn
   Build build;
   bool holds_for_locks = true;  // see core/unit/seal.hpp. False only in a rig that has no gateway
   // It outlives the controller. Without one, wakes are not timed and a broken invariant aborts,

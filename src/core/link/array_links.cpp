@@ -75,6 +75,16 @@ void ArrayLinks::post(NodeId to, const Message& message, LocalTime not_after) {
   node_->post({&node, 1}, to.unit, unit.head(), message, {.not_after = not_after});
 }
 
+void ArrayLinks::post(TurbineId unit, std::bitset<replicas_per_unit> replicas,
+                      const Message& message) {
+  const UnitLinks& links = units_.at(unit);
+  Bounded<Instance, replicas_per_unit> nodes;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    if (replicas[index]) nodes.push_back(links.node_of(NodeId::replica(unit, index)));
+  }
+  node_->post(nodes, unit, links.head(), message);
+}
+
 std::optional<Datagram> ArrayLinks::transmit(LocalTime now) { return node_->transmit(now); }
 
 const Assignment& ArrayLinks::assignment(TurbineId unit) const {

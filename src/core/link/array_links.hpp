@@ -2,6 +2,7 @@
 // with the replicas of single units, and need not know which node runs each.
 #pragma once
 
+#include <bitset>
 #include <memory>
 #include <optional>
 #include <span>
@@ -32,6 +33,8 @@ class ArrayLinks {
 
   // To a replica's assigned instance, or to a gateway. It is dropped if it has not left in time.
   void post(NodeId to, const Message& message, LocalTime not_after = LocalTime::max());
+  // The same to several of a unit's replicas, for the cost of one encoding.
+  void post(TurbineId unit, std::bitset<replicas_per_unit> replicas, const Message& message);
   std::optional<Datagram> transmit(LocalTime now);
 
   [[nodiscard]] const Assignment& assignment(TurbineId unit) const;

@@ -373,13 +373,6 @@ void Replica::send_heartbeats(const Outlook& replica) {
   }
 }
 
-// A change to the entire array is confirmed by every unit in the same cycle. Replicas that share a
-// disk save it in turns, a cycle apart, or any other setpoint would queue behind all of them.
-bool Replica::awaits_disk_turn() const {
-  const std::optional<Cycle> start = requests_.earliest_named_start();
-  return start && confirmed_.is_reintegrated() && cycle_ <= *start + disk_turn_;
-}
-
 void Replica::save_finished(bool synced) {
   if (!synced && !persister_.is_failing()) log_event(EventKind::disk_failed);
   persister_.save_finished(synced);
@@ -453,7 +446,6 @@ Replica::Replica(const NodeConfig& config, const ReplicaStart& start, const Endp
       ratings_(config.ratings),
       build_(start.build),
       topology_(config),
-      disk_turn_(start.disk_turn),
       is_assigned_(config.initially_assigned) {
   links_.reincarnate(start.life, endpoint);
   build_.laws = laws().fingerprints(start.first_law);

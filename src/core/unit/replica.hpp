@@ -34,7 +34,6 @@ struct ReplicaStart {
   Guard guard = unguarded;
   std::span<const HostedLaw> hosted_laws;
   Hash first_law{};            // of a unit that has never run; by default the first of `laws`
-  std::uint8_t disk_turn = 0;  // see Replica::awaits_disk_turn
   Build build;
   bool holds_for_locks = true;  // see seal.hpp. False only in a rig that has no gateway
 };
@@ -67,7 +66,7 @@ class Replica {
   // After `advance` its controller asks for a state to save. It is given no other until it has
   // called `save_finished`.
   const DiskState* next_save() {
-    return awaits_disk_turn() ? nullptr : persister_.next_save(cycle_);
+    return persister_.next_save(cycle_);
   }
   void save_finished(bool synced);
   // Call after `next_save` has returned a state, to answer gateways a cycle sooner. `post` then
@@ -115,7 +114,6 @@ class Replica {
   [[nodiscard]] bool may_answer() const;
   void give_checkpoint(const Outlook& replica);
   void send_heartbeats(const Outlook& replica);
-  [[nodiscard]] bool awaits_disk_turn() const;
 
   // ---- Rows; replica_frames.cpp ----
   void follow_lead(const Row& row);
@@ -164,7 +162,6 @@ class Replica {
   Cycle cycle_;
   Cycle stop_requested_in_;
   ClockState clock_state_ = ClockState::cold;  // as of this wake
-  std::uint8_t disk_turn_;
   int learning_wakes_ = 0;   // left
   int useless_frames_ = 0;   // the turbine's latest in a row, which brought no sample in time
   bool is_assigned_;         // if not, it is a candidate or a learner; see reconfiguration.hpp

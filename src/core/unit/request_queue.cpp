@@ -195,15 +195,6 @@ Requests RequestQueue::take_to_forward(const SetpointState& state, const Revisio
   return chosen;
 }
 
-std::optional<Cycle> RequestQueue::earliest_named_start() const {
-  std::optional<Cycle> earliest;
-  for (const Waiting& each : waiting_) {
-    if (urgency_of(each.request) != Urgency::timed) return std::nullopt;
-    earliest = std::min(earliest.value_or(each.request.start), each.request.start);
-  }
-  return earliest;
-}
-
 // A stop that may have had a few cycles' effect still counts as expired, so that it is issued
 // again.
 void RequestQueue::answer(SetpointPersister& persister, Outbox& outbox, Cycle deputies_until) {

@@ -34,8 +34,6 @@ class RequestQueue {
   // `state` is that of `cycle`.
   Requests take_to_forward(const SetpointState& state, const RevisionLog& log, Cycle cycle);
 
-  // The earliest start cycle, if every waiting request names one.
-  [[nodiscard]] std::optional<Cycle> earliest_named_start() const;
   [[nodiscard]] bool is_empty() const { return waiting_.empty(); }
 
   // Answers one wake's quota of the requests whose outcome is settled. Call only while the

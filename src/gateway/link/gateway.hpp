@@ -15,7 +15,6 @@
 #include <deque>
 #include <functional>
 #include <map>
-#include <set>
 #include <vector>
 
 #include "core/link/array_links.hpp"
@@ -23,6 +22,7 @@
 #include "gateway/link/array_view.hpp"
 #include "gateway/link/drainer.hpp"
 #include "gateway/link/export_controller.hpp"
+#include "gateway/link/order_book.hpp"
 #include "gateway/link/reconfigurer.hpp"
 #include "gateway/link/send_times.hpp"
 #include "gateway/link/submission.hpp"
@@ -50,11 +50,6 @@ GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& sc
 GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& schedule,
                                          const SiteKey& site_key, Laws laws);
 
-struct Finished {
-  Ticket ticket;
-  Result result;
-};
-
 class Gateway {
  public:
   // The incarnation is random and never zero. It also goes into the request ids that it makes.
@@ -73,9 +68,13 @@ class Gateway {
   Ticket submit(Submission submission, LocalTime now);
 
   // Whether every turbine that the submission names has too many requests waiting to take another.
-  [[nodiscard]] bool has_no_room_for(const Submission& submission) const;
+  [[nodiscard]] bool has_no_room_for(const Submission& submission) const {
+    return orders_.has_no_room_for(submission);
+  }
 
-  [[nodiscard]] bool is_past_last_cycle(const Submission& submission, LocalTime now) const;
+  [[nodiscard]] bool is_past_last_cycle(const Submission& submission, LocalTime now) const {
+    return gateway::is_past_last_cycle(submission, view_, now);
+  }
 
   // Sends an engineer's order to force a cold start, once. False unless the unit's cold start is
   // blocked and `seen` is the newest version that its replicas report.
@@ -101,7 +100,7 @@ class Gateway {
   ExportController& export_controller() { return export_controller_; }
   [[nodiscard]] const ExportController& export_controller() const { return export_controller_; }
 
-  // Returns when to call again. Work is done in small batches, so that may be at once.
+  // Returns when to call again.
   LocalTime advance(LocalTime now);
   std::optional<Datagram> transmit(LocalTime now);
   std::vector<Finished> take_finished();
@@ -117,7 +116,9 @@ class Gateway {
 
   // A replica's reports do not show that it hears this gateway. This is false if it has left a
   // request unanswered, and has answered none since. It is then asked something harmless.
-  bool check_that_it_answers(NodeId replica, LocalTime now);
+  bool check_that_it_answers(NodeId replica, LocalTime now) {
+    return orders_.check_that_it_answers(replica, view_, now);
+  }
   [[nodiscard]] bool speaks(Instance instance, Format format) const {
     return links_.speaks(instance, format);
   }
@@ -131,43 +132,9 @@ class Gateway {
   void relink(const GatewayNodeConfig& node_config);
 
  private:
-  struct PendingSubmission {
-    Submission submission;
-    Result result;
-    LocalTime submitted;
-    std::size_t unfinished = 0;
-    bool has_start = false;  // the common start cycle has been chosen
-    bool starts_too_far = false;
-    LocalTime start_due;               // when most of its units reach the common start cycle
-    Cycle earliest_start{UINT64_MAX};  // at the units that are in step with that cycle
-  };
-
-  // One turbine's share of a submission.
-  struct Subrequest {
-    std::size_t position = 0;  // in the submission's turbines, and in its result
-    LocalTime due;
-    Cycle expiry;                    // zero until chosen, unless the client gave it
-    std::optional<Request> request;  // these two are set once it has been sent
-    LocalTime deadline;
-    AnswerTally tally;
-    RequestId reissued_as{};  // zero while it has the submission's id
-    bool has_room = false;    // it counts against this gateway's share of the unit's queue
-    int reissues = 0;
-    bool has_hung = false;        // it is a stop, and has waited in a gateway that hung
-    bool is_overdue = false;      // nothing but its stop may still be sent
-    bool is_in_two = false;       // its stop is sent alone, and its other values after that
-    bool is_asking = false;       // whether the unit remembers this keyed stop
-    bool has_left_label = false;  // it is a stop whose key could not be checked
-    bool is_far_behind = false;   // see TurbineResult
-    std::optional<TurbineResult> saved_stop;  // while the values that came with it follow
-  };
-
-  using SubrequestKey = std::pair<TurbineId, Ticket>;
-  using Subrequests = std::map<SubrequestKey, Subrequest>;
-
   struct UnsentMessage {
     NodeId to;
-    std::variant<Request, TimeOnly, ForceColdStart, DrainOrder, Reconfiguration, ExportAllowance,
+    std::variant<TimeOnly, ForceColdStart, DrainOrder, Reconfiguration, ExportAllowance,
                  Testimony, Recollection, RunCheck>
         message;
     LocalTime until = LocalTime::max();  // it is dropped if it has not left by then
@@ -184,37 +151,8 @@ class Gateway {
                                                           LocalTime now) const;
   [[nodiscard]] bool is_ready_to_vouch(TurbineId turbine, LocalTime now) const;
   void control_export(LocalTime now);
-  void count(NodeId replica, const Answer& answer, LocalTime now);
-  void conclude(Subrequests::iterator entry, const TurbineResult& result, LocalTime now);
-  bool reissue(Subrequest& subrequest, const PendingSubmission& pending,
-               const TurbineResult& result, LocalTime now);
-  void leave_label(Subrequest& subrequest, const PendingSubmission& pending);
-  static RequestId reissued_id(const PendingSubmission& pending, RequestId fresh);
-  [[nodiscard]] bool is_key_in_doubt(const Subrequest& subrequest, const PendingSubmission& pending,
-                                     Reason reason, LocalTime now) const;
-  [[nodiscard]] LocalTime end_of_ride_through(const PendingSubmission& pending) const;
-  RequestId new_id();
-  void choose_start(PendingSubmission& pending, LocalTime now) const;
-  void note_hang(Subrequests::iterator entry, LocalTime now);
-  void refuse(Subrequests::iterator entry, Reason reason);
-  static bool is_sent_in_two(const Submission& submission, const Subrequest& subrequest);
-  void begin(Subrequests::iterator entry, LocalTime now);
-  [[nodiscard]] KnownStops undoable_stops(const PendingSubmission& pending,
-                                          std::size_t position) const;
-  [[nodiscard]] Cycle start_at(const PendingSubmission& pending, const TurbineView& view,
-                               Cycle expiry, LocalTime now) const;
-  Request request_for(const PendingSubmission& pending, const Subrequest& subrequest,
-                      const TurbineView& view) const;
-  void send_request(Subrequests::iterator entry, LocalTime now);
-  void postpone(Subrequests::iterator entry, LocalTime until);
-  void finish(Subrequests::iterator entry, TurbineResult result);
-  // Why the submission must not be sent to this turbine, or Reason::none.
-  [[nodiscard]] Reason check(TurbineId turbine, const PendingSubmission& pending,
-                             const Subrequest& subrequest, LocalTime now) const;
+  void sort_finished();
   [[nodiscard]] Duration cycles(std::int64_t count) const { return view_.cycle_length() * count; }
-  [[nodiscard]] bool has_room(TurbineId turbine, const PendingSubmission& pending,
-                              const Subrequest& subrequest) const;
-  [[nodiscard]] std::size_t waiting_at(TurbineId turbine) const;
 
   ArrayLinks links_;
   LinkCounts link_counts_;
@@ -228,17 +166,9 @@ class Gateway {
   Ticket shares_ticket_;  // of its submission, whose result no caller waits for
   ReportListener listener_;
   SignalListener signal_listener_;
-  std::size_t share_;  // of a replica's queue of waiting requests
-  LinkKey id_key_;
-  std::array<std::uint64_t, 2> id_count_;  // the incarnation, and how many it has made
-  Laws laws_;
+  OrderBook orders_;
   Format format_of_array_ = 0;  // the highest that any unit has reported
-  Ticket last_ticket_;
-  std::map<Ticket, PendingSubmission> submissions_;
-  Subrequests subrequests_;
-  std::set<std::pair<LocalTime, SubrequestKey>> timers_;  // one entry for each subrequest
   std::deque<UnsentMessage> outbox_;
-  std::map<NodeId, LocalTime> not_answering_;  // with when each was last asked
   std::vector<Finished> finished_;
 };
 

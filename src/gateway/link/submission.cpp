@@ -14,7 +14,6 @@ namespace {
 // a guess of their cycle.
 constexpr std::int64_t start_margin_cycles = 2 + 2;
 constexpr std::int64_t resend_margin_cycles = 4;
-constexpr std::int64_t turbines_reached_per_cycle = 500;
 
 // A grid operator times how soon a large farm's power follows its limit. So that order leaves no
 // time for a resend: a unit that needs one starts late, and does not hold up the others.
@@ -142,10 +141,8 @@ Cycle start_for(const Submission& submission, std::span<const Cycle> cycles,
   if (submission.start != Cycle{} || submission.turbines.size() == 1) return submission.start;
   const Cycle now = common_cycle(submission, cycles);
   if (now == Cycle{}) return now;
-  const std::int64_t margin =
+  const std::int64_t lead =
       start_margin_cycles + horizon_cycles + (is_dispatch(submission) ? 0 : resend_margin_cycles);
-  const std::int64_t lead = std::min(
-      margin + std::ssize(submission.turbines) / turbines_reached_per_cycle, furthest_start_cycles);
 
   // A unit whose clocks have jumped back would have to wait out the difference, so the start is
   // moved earlier for it. That may bring the start within reach of a unit that is further behind

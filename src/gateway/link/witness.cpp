@@ -333,7 +333,10 @@ void Witness::record(Unit& unit, const SealedState& state) {
              .latched = entry.latched,
              .taken_in = state.point()};
     unit.is_copied = false;
-    if (unit.of_present.of.generation == entry.taken_in.generation) unit.of_entry = unit.of_present;
+    if (unit.of_present.of.generation == entry.taken_in.generation &&
+        std::exchange(unit.of_entry, unit.of_present) != unit.of_present) {
+      include_in_next_save(unit);
+    }
     if (has_only_waited(state) && unit.checked_generation == state.values.generation_id) {
       entry.seal.top = std::max(before.seal.top, unit.checked_top);
     }
@@ -357,7 +360,7 @@ void Witness::record(Unit& unit, const SealedState& state) {
     }
   }
   unit.recorded = state.values;
-  if (std::exchange(unit.in_memory, copied) != copied || entry != before) ++changes_;
+  if (std::exchange(unit.in_memory, copied) != copied || entry != before) note_change(unit);
 }
 
 bool Witness::objects(TurbineId turbine) const {
@@ -496,7 +499,7 @@ void Witness::update_latch(Unit& unit, const auto& update) {
   update(unit.latch);
   if (!is_loaded_) return;
   unit.entry.latched = unit.latch.cause();
-  if (before != std::pair{unit.entry.latched, unit.latch.note()}) ++changes_;
+  if (before != std::pair{unit.entry.latched, unit.latch.note()}) note_change(unit);
 }
 
 void Witness::on_sample(TurbineId turbine, const Report& report, bool is_deciding) {
@@ -510,14 +513,14 @@ void Witness::on_sample(TurbineId turbine, const Report& report, bool is_decidin
                                 is_on_history_of_latch(unit)};
   update_latch(unit, [&](WatchedLatch& latch) { latch.observe(report, standing); });
   unit.has_objected |= objects(turbine);
-  if (is_deciding && has_turbine_saved_locks(report) && add_unsaved_locks(unit)) ++changes_;
+  if (is_deciding && has_turbine_saved_locks(report) && add_unsaved_locks(unit)) note_change(unit);
   const Format format = report.configuration.format;
   if (is_deciding) note_descent(unit);
   // A unit on empty disks begins in the newest format, which is no raise.
   const bool is_accepted = is_deciding && !report.seal.is_held && !report.seal.owes(self_);
   if (is_accepted && report.configuration_saved && format > std::max(unit.format, first_format)) {
     unit.format = format;
-    if (is_loaded_) ++changes_;
+    if (is_loaded_) note_change(unit);
   }
 }
 
@@ -527,7 +530,7 @@ void Witness::reserve_cycles(TurbineId turbine, Cycle reached, Duration cycle_le
   const Cycle wanted{(reached.value / half + 2) * half};
   if (!is_loaded_ || wanted <= of(turbine).resumption) return;
   at(turbine).resumption = wanted;
-  ++changes_;
+  note_change(at(turbine));
 }
 
 Recollection Witness::recollection(TurbineId turbine) const {
@@ -698,7 +701,7 @@ void Witness::take_copy(TurbineId turbine, const WitnessCopy& copy) {
   unit.entry.latched = unit.latch.cause();
   unit.format = std::max(unit.format, copy.note.format.value);
   unit.resumption = std::max(unit.resumption, copy.note.resumption.value);
-  if (unit.entry != before.entry || note_of(unit) != before.note) ++changes_;
+  if (unit.entry != before.entry || note_of(unit) != before.note) note_change(unit);
   if (takes_entry) record_again(turbine);
 }
 
@@ -715,6 +718,7 @@ void Witness::load(const WitnessEntries& entries, const WitnessNotes& notes) {
     unit.resumption = std::max(unit.resumption, note.resumption.value);
     unit.latch.load(unit.entry.latched, latch_note_of(unit.entry, note));
     unit.began_empty = is_blank(unit.entry);
+    include_in_next_save(unit);  // loading has merged what was seen meanwhile
   }
   if (std::exchange(is_loaded_, true)) return;
   // An answer may be waiting for what the units have saved meanwhile.
@@ -733,19 +737,32 @@ void Witness::record_again(TurbineId turbine) {
   }
 }
 
-std::optional<WitnessEntries> Witness::next_save() {
-  if (saving_ || saved_changes_ == changes_) return std::nullopt;
-  saving_ = changes_;
-  WitnessEntries entries;
-  entries.reserve(units_.size());
-  for (Unit& unit : units_) {
-    entries.push_back(unit.entry);
-    unit.being_saved = unit.in_memory;
-  }
-  return entries;
+void Witness::note_change(Unit& unit) {
+  ++changes_;
+  include_in_next_save(unit);
 }
 
-// Only a latch's note names its entry, so that other turbines' orders need no second sync.
+void Witness::include_in_next_save(Unit& unit) {
+  if (!std::exchange(unit.is_unsaved, true))
+    unsaved_.push_back(static_cast<TurbineId>(&unit - units_.data()));
+}
+
+std::optional<WitnessChanges> Witness::next_save() {
+  if (saving_ || saved_changes_ == changes_) return std::nullopt;
+  saving_ = changes_;
+  being_saved_ = std::exchange(unsaved_, {});
+  WitnessChanges changed;
+  changed.reserve(being_saved_.size());
+  for (const TurbineId turbine : being_saved_) {
+    Unit& unit = units_[turbine];
+    unit.is_unsaved = false;
+    unit.being_saved = unit.in_memory;
+    changed.emplace_back(turbine, copy_of(turbine));
+  }
+  return changed;
+}
+
+// Only a latch's note names its entry.
 WitnessNote Witness::note_of(const Unit& unit) {
   const bool is_latched = unit.entry.latched != StopCause::none;
   return {is_latched ? up_to(unit.entry.taken_in, unit.of_entry) : unit.of_entry,
@@ -754,18 +771,16 @@ WitnessNote Witness::note_of(const Unit& unit) {
           {unit.resumption}};
 }
 
-WitnessNotes Witness::notes() const {
-  WitnessNotes notes;
-  notes.reserve(units_.size());
-  for (const Unit& unit : units_) notes.push_back(note_of(unit));
-  return notes;
-}
-
 void Witness::save_finished(bool synced) {
   has_save_failed_ = !synced;
-  if (synced && saving_) {
-    saved_changes_ = *saving_;
-    for (Unit& unit : units_) unit.on_disk = unit.being_saved;
+  if (synced && saving_) saved_changes_ = *saving_;
+  for (const TurbineId turbine : std::exchange(being_saved_, {})) {
+    Unit& unit = units_[turbine];
+    if (synced) {
+      unit.on_disk = unit.being_saved;
+    } else {
+      include_in_next_save(unit);
+    }
   }
   saving_.reset();
 }

@@ -23,7 +23,7 @@
 // This class touches no file and no clock. Its shell loads the entries once, and then saves them:
 //
 //   witness.load(entries)                 until then it neither vouches nor objects
-//   if (auto all = witness.next_save())   write `notes()` and them, sync, and call save_finished
+//   if (auto some = witness.next_save())  write them, sync, and call save_finished
 #pragma once
 
 #include <optional>
@@ -69,7 +69,8 @@ struct Lineage {
   friend bool operator==(const Lineage&, const Lineage&) = default;
 };
 
-// Stored beside an entry, in a file of its own, so it may be missing or of another time.
+// Stored beside an entry. Earlier releases had it in another file, so it may be missing or of
+// another time.
 struct WitnessNote {
   Lineage lineage;  // of `taken_in`
   LatchNote latch;
@@ -88,6 +89,7 @@ struct WitnessCopy {
 };
 
 using WitnessCopies = std::vector<WitnessCopy>;  // by turbine
+using WitnessChanges = std::vector<std::pair<TurbineId, WitnessCopy>>;
 
 // Whether nothing would be lost with `own`, while another gateway has `other`. That holds if the
 // other has followed the unit past all that `own` was made of, or has all the same restrictions.
@@ -119,9 +121,8 @@ class Witness {
   void load(const WitnessEntries& entries, const WitnessNotes& notes = {});
   [[nodiscard]] bool is_loaded() const { return is_loaded_; }
 
-  // All entries, if any has changed and no save is under way.
-  std::optional<WitnessEntries> next_save();
-  [[nodiscard]] WitnessNotes notes() const;
+  // All that is not known to be on the disk, if any entry has changed and no save is under way.
+  std::optional<WitnessChanges> next_save();
   void save_finished(bool synced);
 
   // A shell that can reach the other gateways calls this before `load`. It then gives each one's
@@ -238,6 +239,7 @@ class Witness {
   struct Unit {
     WitnessEntry entry;
     CopiedState in_memory, being_saved, on_disk;
+    bool is_unsaved = false;  // it is in `unsaved_`
     SealedState decided;
     std::array<SealedState, replicas_per_unit> disks;
     std::optional<Order> order;
@@ -276,6 +278,8 @@ class Witness {
   void record_again(TurbineId turbine);
   [[nodiscard]] static WitnessNote note_of(const Unit& unit);
   void record(Unit& unit, const SealedState& state);
+  void note_change(Unit& unit);
+  void include_in_next_save(Unit& unit);
   Unit& at(TurbineId turbine);
   [[nodiscard]] const Unit& of(TurbineId turbine) const;
 
@@ -289,6 +293,8 @@ class Witness {
   std::uint64_t changes_ = 0;
   std::uint64_t saved_changes_ = 0;
   std::optional<std::uint64_t> saving_;
+  std::vector<TurbineId> unsaved_;
+  std::vector<TurbineId> being_saved_;
   std::optional<Duration> utc_offset_;
 };
 

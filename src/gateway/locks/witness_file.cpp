@@ -5,139 +5,83 @@
 namespace tidal::gateway {
 namespace {
 
-// A busy farm changes some entry all the time, and the audit trail shares the disk.
-constexpr Duration least_save_period = 50ms;
-constexpr Duration retry_period = 500ms;
-constexpr Duration hung_after = 5s;
-constexpr Duration ledger_poll_period = 10ms;
+namespace fs = std::filesystem;
 
-bool is_own(const WitnessEntry& entry) { return !entry.is_inherited && entry != WitnessEntry{}; }
+// The second format of a rolling upgrade may take one more block.
+constexpr std::size_t blocks_for(std::size_t turbines) {
+  return os::BlockLog::blocks_for(turbines, max_encoded_bytes<WitnessCopy>()) + 1;
+}
+
+[[noreturn]] void fail_to_read(const fs::path& path) {
+  throw std::runtime_error(fmt::format("cannot read {}", path.string()));
+}
+
+WitnessCopy& copy_at(std::size_t turbine, WitnessCopies& copies) {
+  if (turbine >= copies.size()) copies.resize(turbine + 1);
+  return copies[turbine];
+}
+
+template <typename Item>
+void read_pages(const fs::path& prefix, Item WitnessCopy::*part, WitnessCopies& copies) {
+  using Page = typename TurbinePages<Item>::Page;
+  using PageStore = typename TurbinePages<Item>::PageStore;
+  for (std::size_t first = 0; first < limits::turbines; first += Page::capacity) {
+    const fs::path path = fmt::format("{}-{}", prefix.string(), first / Page::capacity);
+    if (!exists(symlink_status(path))) continue;
+    os::DiskFile file{path, PageStore::file_bytes()};
+    const PageStore store{file};
+    if (!store.is_loaded()) fail_to_read(path);
+    for (std::size_t turbine = first; const Item& item : store.found().value_or(Page{})) {
+      copy_at(turbine++, copies).*part = item;
+    }
+  }
+}
 
 }  // namespace
 
-template <typename Item>
-std::filesystem::path TurbinePages<Item>::path_of(std::size_t page) const {
-  const char* name = std::is_same_v<Item, WitnessEntry> ? "witness" : "witness-notes";
-  return folder_ / fmt::format("{}-{}", name, page);
+os::BlockLog& WitnessFile::open() {
+  const fs::path path = folder_ / name;
+  std::error_code missing;
+  const std::uintmax_t bytes = file_size(path, missing);
+  const std::size_t blocks =
+      std::max(blocks_for(turbines_), missing ? 0 : bytes / os::Store::block_bytes);
+  log_.reset();
+  return log_.emplace(file_.emplace(path, blocks * os::Store::block_bytes),
+                      os::BlockLogShape{.keys = limits::turbines, .blocks = blocks});
 }
 
-template <typename Item>
-auto TurbinePages<Item>::open(std::size_t page) -> PageFile& {
-  while (pages_.size() <= page) pages_.emplace_back(path_of(pages_.size()));
-  return pages_[page];
-}
-
-template <typename Item>
-std::vector<Item> TurbinePages<Item>::load() {
-  pages_.clear();
+WitnessCopies WitnessFile::load() {
   if (!os::make_process_folder(folder_)) {
     throw std::runtime_error(fmt::format("cannot find {}", folder_.string()));
   }
-  std::vector<Item> entries;
-  for (std::size_t page = 0; page * Page::capacity < limits::turbines; ++page) {
-    const std::filesystem::path path = path_of(page);
-    if (!exists(symlink_status(path))) continue;
-    if (open(page).store.read_error() || open(page).store.foreign_format()) {
-      throw std::runtime_error(fmt::format("cannot read {}", path.string()));
-    }
-    entries.resize(page * Page::capacity);
-    std::ranges::copy(open(page).store.found().value_or(Page{}), std::back_inserter(entries));
+  copies_.clear();
+  read_pages(folder_ / "witness", &WitnessCopy::entry, copies_);
+  read_pages(folder_ / "witness-notes", &WitnessCopy::note, copies_);
+  const os::BlockLog& log = open();
+  if (log.trouble().is_any()) fail_to_read(folder_ / name);
+  for (std::size_t turbine = 0; turbine < limits::turbines; ++turbine) {
+    const std::optional<os::StoredValue>& value = log.value(turbine);
+    if (!value) continue;
+    const std::optional<WitnessCopy> copy = decode<WitnessCopy>(value->bytes, value->format);
+    if (!copy) fail_to_read(folder_ / name);
+    copy_at(turbine, copies_) = *copy;
   }
-  return entries;
+  return copies_;
 }
 
-template <typename Item>
-bool TurbinePages<Item>::save(const std::vector<Item>& entries) {
-  for (std::size_t first = 0; first < entries.size(); first += Page::capacity) {
-    Page page;
-    for (std::size_t at = first; at < entries.size() && !page.full(); ++at) {
-      page.push_back(entries[at]);
-    }
-    PageFile& file = open(first / Page::capacity);
-    if (file.saved == page) continue;
-    if (!file.store.write(page) || !file.store.sync()) {
-      for (PageFile& each : pages_) each.saved.reset();  // the whole folder may be gone
-      return false;
-    }
-    file.saved = page;
-  }
-  return true;
-}
-
-template class TurbinePages<WitnessEntry>;
-template class TurbinePages<WitnessNote>;
-
-WitnessKeeper::WitnessKeeper(Witness& witness, EventLoop& loop, const std::filesystem::path& folder)
-    : witness_(witness), loop_(loop), ledger_(folder / "accounts.db") {
-  if (folder.empty()) {
-    witness_.load({});
-  } else {
-    file_.emplace(folder);
-    note_file_.emplace(folder);
-  }
-}
-
-bool WitnessKeeper::is_failing() const {
-  return is_failing_ || (worker_.backlog() > 0 && loop_.now() - last_idle_ > hung_after);
-}
-
-void WitnessKeeper::advance(bool has_ledger_opened, bool is_awaited) {
-  if (worker_.backlog() == 0) last_idle_ = loop_.now();
-  witness_.set_utc(loop_.utc(), loop_.now());
-  const bool skips_pause = is_awaited && witness_.is_loaded() && !is_failing_;
-  if ((loop_.now() < next_turn_ && !skips_pause) || worker_.backlog() > 0) return;
-  if (!witness_.is_loaded()) return load(has_ledger_opened);
-  if (std::optional<WitnessEntries> entries = witness_.next_save()) save(std::move(*entries));
-}
-
-void WitnessKeeper::load(bool has_ledger_opened) {
-  using Found = std::optional<WitnessPages>;
-  const auto read = [this, has_ledger_opened]() -> Found {
-    WitnessEntries entries = file_->load();
-    if (has_ledger_opened || std::ranges::any_of(entries, is_own) || !exists(ledger_))
-      return std::pair{std::move(entries), note_file_->load()};
-    return std::nullopt;
+// A farm that has grown gets a longer file, which is given every turbine again.
+bool WitnessFile::save(const WitnessChanges& changes) {
+  for (const auto& [turbine, copy] : changes) copy_at(turbine, copies_) = copy;
+  const bool begins_anew = !log_ || log_->trouble().is_any() || copies_.size() > turbines_;
+  turbines_ = std::max(turbines_, copies_.size());
+  os::BlockLog& log = begins_anew ? open() : *log_;
+  const auto put = [&](std::size_t turbine) {
+    const Format format = format_to_save(copies_[turbine]);
+    log.put(turbine, Encoded{copies_[turbine], format}.bytes(), format);
   };
-  worker_.run(
-      read,
-      [this](const Found& found) {
-        is_failing_ = false;
-        if (!found) {
-          next_turn_ = loop_.now() + ledger_poll_period;
-          return;
-        }
-        synced_ = std::make_shared<WitnessPages>(*found);
-        witness_.load(found->first, found->second);
-      },
-      [this](const std::string& why) {
-        note_failure(why + "; until it can, it vouches for no cold start");
-      });
-}
-
-void WitnessKeeper::save(WitnessEntries entries) {
-  const auto pages = std::make_shared<const WitnessPages>(std::move(entries), witness_.notes());
-  const auto finish = [this, pages](bool synced) {
-    witness_.save_finished(synced);
-    if (!synced) return note_failure("cannot save what it has witnessed; check its disk");
-    is_failing_ = false;
-    synced_ = pages;
-  };
-  if (!file_) return finish(true);
-  next_turn_ = loop_.now() + least_save_period;
-  worker_.run(
-      [this, pages] { return note_file_->save(pages->second) && file_->save(pages->first); },
-      finish, [finish](const std::string& /*why*/) { finish(false); });
-}
-
-WitnessCopy WitnessKeeper::synced(TurbineId turbine) const {
-  const auto& [entries, notes] = *synced_;
-  return {turbine < entries.size() ? entries[turbine] : WitnessEntry{},
-          turbine < notes.size() ? notes[turbine] : WitnessNote{}};
-}
-
-void WitnessKeeper::note_failure(const std::string& why) {
-  if (!std::exchange(is_failing_, true)) log_error(why);
-  next_turn_ = loop_.now() + retry_period;
+  for (const auto& change : changes) put(change.first);
+  for (std::size_t turbine = 0; begins_anew && turbine < copies_.size(); ++turbine) put(turbine);
+  return log.sync();
 }
 
 }  // namespace tidal::gateway

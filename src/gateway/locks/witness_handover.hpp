@@ -9,7 +9,7 @@
 #include <map>
 
 #include "gateway/link/array_view.hpp"
-#include "gateway/locks/witness_file.hpp"
+#include "gateway/locks/witness_keeper.hpp"
 #include "gateway/store/ledger.hpp"
 
 namespace tidal::gateway {

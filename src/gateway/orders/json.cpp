@@ -8,6 +8,7 @@
 #include <functional>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "gateway/http/fields.hpp"
 #include "gateway/orders/setpoints.hpp"
@@ -97,33 +98,63 @@ void take_power_limits(const Json& given, const TurbineTypes& types, Submission&
   submission.limit_power([&](TurbineId turbine) { return limits_w.at(turbine); });
 }
 
-OrderedJson entry_of(const TurbineResult& one, const Result& result) {
-  OrderedJson entry{{"turbine", one.turbine}, {"outcome", name_of(one.outcome)}};
-  if (one.outcome == RequestOutcome::saved) {
-    entry["revision"] = one.revision.value;
-    put_generation(entry, one.generation);
-    entry["start_cycle"] = one.start.value;
+// Writes the entries of a result as text. A tree of them would take ten times as long, and a large
+// farm's order has thousands.
+class EntryWriter {
+ public:
+  EntryWriter(const Result& result, std::string& text) : result_(result), text_(text) {}
+
+  void write(const TurbineResult& one) {
+    add(R"({{"turbine":{},"outcome":"{}")", one.turbine, name_of(one.outcome));
+    if (one.outcome == RequestOutcome::saved) {
+      add(R"(,"revision":{})", one.revision.value);
+      if (one.generation != GenerationId{}) add(R"(,"generation":"{}")", text_of(one.generation));
+      add(R"(,"start_cycle":{})", one.start.value);
+    }
+    if (!one.is_saved_in_full()) add(R"(,"reason":"{}")", name_of(one.reason));
+    if (!one.detail.empty()) add(R"(,"detail":{})", Json(one.detail).dump());
+    if (one.has_no_holder) text_ += R"(,"no_holder":true)";
+    if (one.may_repeat) text_ += R"(,"may_repeat":true)";
+    if (one.is_unsent) text_ += R"(,"unsent":true)";
+    if (result_.is_late(one)) text_ += R"(,"late":true)";
+    if (one.before) add_previous(*one.before);
+    if (one.current) add_current(*one.current);
+    if (one.released_stop != Cycle{}) add(R"(,"stop":{})", one.released_stop.value);
+    // The new expiry is nested, so that a client which ignores reissues cannot pair it with the old
+    // id.
+    const bool is_reissued = one.reissued_as != RequestId{};
+    if (is_reissued) add(R"(,"reissued":{{"id":"{}")", to_text(one.reissued_as));
+    if (one.expiry != Cycle{}) add(R"(,"expires_cycle":{})", one.expiry.value);
+    text_ += is_reissued ? "}}" : "}";
   }
-  if (!one.is_saved_in_full()) entry["reason"] = name_of(one.reason);
-  if (!one.detail.empty()) entry["detail"] = one.detail;
-  if (one.has_no_holder) entry["no_holder"] = true;
-  if (one.may_repeat) entry["may_repeat"] = true;
-  if (one.is_unsent) entry["unsent"] = true;
-  if (result.is_late(one)) entry["late"] = true;
-  if (one.before) entry["previous"] = values_json(*one.before, result.change);
-  if (one.current) {
-    entry["current"] = values_json(one.current->setpoints, result.change);
-    entry["current"]["revision"] = one.current->version.revision.value;
-    put_generation(entry["current"], one.current->generation_id);
+
+ private:
+  template <typename... Values>
+  void add(fmt::format_string<Values...> format, Values&&... values) {
+    fmt::memory_buffer part;
+    fmt::format_to(fmt::appender{part}, format, std::forward<Values>(values)...);
+    text_.append(part.data(), part.size());
   }
-  if (one.released_stop != Cycle{}) entry["stop"] = one.released_stop.value;
-  // The new expiry is nested, so that a client which ignores reissues cannot pair it with the old
-  // id.
-  if (one.reissued_as != RequestId{}) entry["reissued"] = {{"id", to_text(one.reissued_as)}};
-  OrderedJson& request = entry.contains("reissued") ? entry["reissued"] : entry;
-  if (one.expiry != Cycle{}) request["expires_cycle"] = one.expiry.value;
-  return entry;
-}
+
+  // Neighbours mostly had the same values.
+  void add_previous(const Setpoints& before) {
+    if (std::exchange(previous_, before) != before)
+      previous_text_ = R"(,"previous":)" + values_json(before, result_.change).dump();
+    text_ += previous_text_;
+  }
+
+  void add_current(const VersionedSetpoints& current) {
+    OrderedJson values = values_json(current.setpoints, result_.change);
+    values["revision"] = current.version.revision.value;
+    put_generation(values, current.generation_id);
+    add(R"(,"current":{})", values.dump());
+  }
+
+  const Result& result_;
+  std::string& text_;
+  std::optional<Setpoints> previous_;
+  std::string previous_text_;
+};
 
 TurbineResult from_entry(const OrderedJson& entry) {
   constexpr std::uint64_t none = 0;
@@ -358,9 +389,15 @@ std::string to_json(const Result& result) {
   if (result.start != Cycle{}) body["start_cycle"] = result.start.value;
   if (const auto& claim = result.claimed_at)
     body["key_claim"] = {{"turbine", claim->first}, {"revision", claim->second.value}};
-  OrderedJson& entries = body["results"] = OrderedJson::array();
-  for (const TurbineResult& one : result.turbines) entries.push_back(entry_of(one, result));
-  return body.dump();
+  std::string text = body.dump();
+  text.back() = ',';
+  text += R"("results":[)";
+  EntryWriter entries{result, text};
+  for (const TurbineResult& one : result.turbines) {
+    if (&one != result.turbines.data()) text += ',';
+    entries.write(one);
+  }
+  return std::move(text) + "]}";
 }
 
 std::optional<Result> result_from(std::string_view json) try {

@@ -51,7 +51,7 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
       restart_audit_(loop, gateway.view(), ledgers_.accounts(), trail_),
       credentials_(loop, ledgers_.accounts(), setup_.token),
       passwords_(loop, setup_.hash_cost),
-      witness_keeper_(gateway.witness(), loop, setup_.folder),
+      witness_keeper_(gateway.witness(), loop, setup_.folder, setup_.schedule.config.turbines),
       handover_(gateway.witness(), witness_keeper_, gateway.view(), loop, ledgers_.accounts(),
                 setup_.transport),
       descent_(gateway.witness(), loop, ledgers_.accounts()),

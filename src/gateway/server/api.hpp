@@ -12,7 +12,7 @@
 #include "gateway/locks/lost_latches.hpp"
 #include "gateway/locks/routes.hpp"
 #include "gateway/locks/shared_descent.hpp"
-#include "gateway/locks/witness_file.hpp"
+#include "gateway/locks/witness_keeper.hpp"
 #include "gateway/locks/witness_handover.hpp"
 #include "gateway/maintenance/routes.hpp"
 #include "gateway/monitoring/metrics.hpp"

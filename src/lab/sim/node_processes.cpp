@@ -6,15 +6,6 @@
 #include "os/law_guard.hpp"
 
 namespace tidal::lab::sim {
-namespace {
-
-// Spreads the controllers' saves as they are spread on the most crowded real disk.
-std::uint8_t disk_turn_of(NodeId replica) {
-  return static_cast<std::uint8_t>((5 * replica.unit + 8 * replica.index) %
-                                   limits::disk_stagger_cycles);
-}
-
-}  // namespace
 
 ControllerProcess::ControllerProcess(Environment& env, Instance id, const Group& group)
     : SimulatedProcess(env, id),
@@ -80,7 +71,6 @@ void ControllerProcess::boot(DiskFate disk) {
                                                              .now = local_now(),
                                                              .laws = os::installed_laws(),
                                                              .sync = env().scenario.clocks.sync,
-                                                             .disk_turn = disk_turn_of(id()),
                                                              .build = {.formats = installed()}},
                                              starts);
 }

@@ -63,15 +63,16 @@ void convert_energy(Database& database) {
 // the witness already has is from after the upgrade, or from an attempt that was cut short.
 void hand_locks_to_witness(const fs::path& folder, const std::vector<LedgerRowV11>& rows) {
   gateway::WitnessFile file{folder};
-  gateway::WitnessEntries entries;
+  gateway::WitnessCopies copies;
   try {
-    entries = file.load();
+    copies = file.load();
   } catch (const std::runtime_error& error) {
     throw DiskError(error.what(), false);
   }
+  gateway::WitnessChanges changes;
   for (const auto& [turbine, holders] : open_locks(rows)) {
-    entries.resize(std::max<std::size_t>(entries.size(), turbine + 1));
-    gateway::WitnessEntry& entry = entries[turbine];
+    copies.resize(std::max<std::size_t>(copies.size(), turbine + 1));
+    gateway::WitnessEntry& entry = changes.emplace_back(turbine, copies[turbine]).second.entry;
     if (entry != gateway::WitnessEntry{}) continue;
     entry = {.seal = first_seal, .is_inherited = true};
     for (const std::uint32_t holder : holders) {
@@ -79,7 +80,7 @@ void hand_locks_to_witness(const fs::path& folder, const std::vector<LedgerRowV1
       if (!locks.full()) locks.push_back(LockId{holder});
     }
   }
-  if (!file.save(entries)) throw DiskError("its locks cannot be saved for the witness", false);
+  if (!changes.empty() && !file.save(changes)) throw DiskError("its locks cannot be saved for the witness", false);
 }
 
 int64_t checksum_of(const std::string& row) {

@@ -73,9 +73,9 @@ void migrate_witness(const fs::path& folder) {
     if (std::ranges::none_of(store_formats(page), is_old_format)) continue;
     try {
       if (page.filename().string().starts_with("witness-notes-")) {
-        migrate_page<WitnessNoteV13, gateway::WitnessNoteFile>(page);
+        migrate_page<WitnessNoteV13, gateway::TurbinePages<WitnessNote>>(page);
       } else {
-        migrate_page<WitnessEntryV13, gateway::WitnessFile>(page);
+        migrate_page<WitnessEntryV13, gateway::TurbinePages<WitnessEntry>>(page);
       }
     } catch (const InputError& error) {
       os::warn(error.what());

@@ -106,7 +106,6 @@ class HostedController {
                      .laws = installed_laws(),
                      .guard = LawGuard::call,
                      .sync = args.node.sync,
-                     .disk_turn = args.disk_turn,
                      .build = controller_build(shell_.controls()),
                      .watch = &watch_},
                     unit_starts(args, store_, libraries, memory_.units_left_out)),

@@ -36,7 +36,6 @@ struct NodeArgs {
 struct ControllerArgs {
   NodeArgs node;
   std::string data_folder;
-  std::uint8_t disk_turn = 0;  // staggers saves: see assign_disk_turns
   std::uint32_t site_id = 0;
   MemoryWindow mailbox;
   std::string laws_folder;       // as in a LaunchPlan

@@ -189,21 +189,6 @@ std::optional<TurbineId> first_unit_in(const std::filesystem::path& folder) {
   return parsed.ec == std::errc{} ? std::optional{unit} : std::nullopt;
 }
 
-// Staggers the saves of many controllers on one disk. Turns are assigned by replica index, so that
-// every unit has saved on two disks before any saves on its third. A real host has few enough
-// replicas that all get the first turn.
-void assign_disk_turns(std::vector<ProcessSpec>& specs) {
-  constexpr std::size_t saves_per_turn = 50;
-  std::size_t assigned = 0;
-  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    for (ProcessSpec& spec : specs) {
-      if (spec.first().index != index) continue;
-      spec.disk_turn =
-          static_cast<std::uint8_t>(assigned++ / saves_per_turn % limits::disk_stagger_cycles);
-    }
-  }
-}
-
 // A law that is missing must keep no unit that has run from starting again.
 std::vector<Hash> first_laws_of(const ProcessSpec& spec, const LaunchPlan& launch) {
   std::map<std::string, Hash> by_name{{"", launch.first_law}};
@@ -255,7 +240,6 @@ std::vector<ProcessSpec> planned_processes(const LaunchPlan& launch) {
     specs.push_back(controller_spec(each, launch));
   }
   std::erase_if(specs, [](const ProcessSpec& spec) { return spec.nodes.empty(); });
-  assign_disk_turns(specs);
   for (const auto gateway : launch.share.gateways) {
     require_certificate(gateway, launch);
     specs.push_back({.nodes = {{NodeId::gateway(gateway)}},
@@ -373,7 +357,7 @@ void publish_args(os::SharedArgs& shared_args, const ProcessSpec& spec, const La
   std::vector<std::byte> bytes;
   if (const Instance self = spec.nodes.front(); self.node.is_replica()) {
     os::pack(
-        os::ControllerArgs{node_args(self), spec.data_folder, spec.disk_turn, launch.site_id,
+        os::ControllerArgs{node_args(self), spec.data_folder, launch.site_id,
                            resources_of(self).mailbox, launch.laws, first_laws_of(spec, launch)},
         bytes);
   } else if (is_lanes(self)) {

@@ -71,7 +71,6 @@ struct ProcessSpec {
   std::string title;            // unique
   std::filesystem::path program;
   std::filesystem::path data_folder;
-  std::uint8_t disk_turn = 0;
   std::size_t first_count = 0;      // of a plant: see PlantArgs
   std::uint32_t site_id = 0;        // of a gateway or a plant
   std::vector<Instance> carried{};  // the controllers behind a communication controller
