@@ -254,8 +254,8 @@ TEST_F(ACallsDeadline, EndsADrainOrAnUndrainWhoseSenderHasLeft) {
   }
 }
 
-// The open bug LISTED-34. A client that has timed out asks again, so this work feeds an overload.
-TEST_F(ACallsDeadline, DISABLED_SparesTheWorkOfAReadWhoseClientHasLeft) {
+// LISTED-34. A client that has timed out asks again, so this work feeds an overload.
+TEST_F(ACallsDeadline, SparesTheWorkOfAReadWhoseClientHasLeft) {
   *has_left = true;
   const auto answer = ask(0, request_for({"GET", "status"}));
   pass(1s);

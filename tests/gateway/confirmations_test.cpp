@@ -256,8 +256,8 @@ TEST_F(AColdStart, RunsOnWhenAGatewayThatWasLeftOutReturnsWithNothing) {
 TEST_F(AColdStart, WaitsForAGatewayThatCannotReadItsDiskUntilThatIsLeftOutByName) {
   lock(olga, "divers");
   restart_both([&] {
-    std::filesystem::rename(folder(0) / "witness-0", folder(0) / "kept");
-    create_directory(folder(0) / "witness-0");
+    std::filesystem::rename(folder(0) / "witness", folder(0) / "kept");
+    create_directory(folder(0) / "witness");
     remove_all(folder(1));
     cold_start_from(first_disks);
   });
@@ -265,15 +265,15 @@ TEST_F(AColdStart, WaitsForAGatewayThatCannotReadItsDiskUntilThatIsLeftOutByName
   EXPECT_EQ(confirm(order(), 1).body["unknown"], Json({1}));
   ASSERT_EQ(confirm(order({{"without_gateways", {0}}})).body["confirmed"], Json({1}));
 
-  std::filesystem::remove(folder(0) / "witness-0");
-  std::filesystem::rename(folder(0) / "kept", folder(0) / "witness-0");
+  std::filesystem::remove(folder(0) / "witness");
+  std::filesystem::rename(folder(0) / "kept", folder(0) / "witness");
   serve(1500ms);
   EXPECT_TRUE(is_held());
 }
 
 TEST_F(AColdStart, WaitsForAGatewayWhoseOldLedgerCouldNotBeConverted) {
   restart_both([&] {
-    std::filesystem::remove(folder(1) / "witness-0");
+    std::filesystem::remove(folder(1) / "witness");
     Database::open_as_it_is(folder(1) / "accounts.db").execute("PRAGMA application_id = 0");
     cut_power();
   });
@@ -361,7 +361,7 @@ TEST_F(AColdStart, FromAnotherHistoryStaysHeldUntilTheEngineerChoosesItsParamete
     retune({parameter.minimum});
     const SealedState other_history = disks();
     restart_both([&] {
-      for (const int gateway : {0, 1}) remove(folder(gateway) / "witness-0");
+      for (const int gateway : {0, 1}) remove(folder(gateway) / "witness");
       cold_start_from(fork);
     });
     retune({parameter.maximum});
@@ -751,18 +751,22 @@ TEST_F(AColdStartAtThreeGateways, WaitsForTheThirdThoughTwoHaveVouched) {
   EXPECT_FALSE(is_held());
 }
 
-TEST(AWitnessFile, KeepsEveryTurbineOfALargeFarm) {
+TEST(AWitnessFile, KeepsEveryTurbineOfAFarmThatGrows) {
   const ScratchFolder folder;
+  std::filesystem::create_directory(folder / "gateway");
+  WitnessFile file{folder / "gateway", 2};
+  ASSERT_THAT(file.load(), IsEmpty());
   WitnessEntries entries(600);
+  const auto save = [&](TurbineId turbine) { return file.save({{turbine, {entries[turbine]}}}); };
   entries[0].seal.top = {3};
   entries[599].added.push_back(LockId{7});
-  std::filesystem::create_directory(folder / "gateway");
-  WitnessFile file{folder / "gateway"};
-  ASSERT_THAT(file.load(), IsEmpty());
-  ASSERT_TRUE(file.save(entries));
-  entries[300].seal.top = {9};
-  ASSERT_TRUE(file.save(entries));
-  EXPECT_TRUE(WitnessFile{folder / "gateway"}.load() == entries);
+  ASSERT_TRUE(save(0) && save(599));
+  for (TurbineId turbine = 1; turbine < 599; turbine += 7) {
+    entries[turbine].seal.top = {turbine};
+    ASSERT_TRUE(save(turbine));
+  }
+  EXPECT_TRUE(
+      std::ranges::equal(WitnessFile{folder / "gateway"}.load(), entries, {}, &WitnessCopy::entry));
 }
 
 }  // namespace

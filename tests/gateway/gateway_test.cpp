@@ -558,7 +558,7 @@ TEST(AChangeForSeveralTurbines, LeavesTimeForAResendUnlessItIsALargeFarmsPowerLi
   EXPECT_EQ(lead_of(24, less_power), 8);
   EXPECT_EQ(lead_of(400, {.power_limit_w = 1'000, .run = true}), 8);
   EXPECT_EQ(lead_of(400, less_power), 4);
-  EXPECT_EQ(lead_of(2'000, less_power), 8);
+  EXPECT_EQ(lead_of(10'000, less_power), 4);
 }
 
 TEST_F(Requests, ThatExpireEarlyAtOneUnitDoNotStartEarlyThere) {
@@ -1029,19 +1029,23 @@ TEST(AGatewayThatHasJustStarted, HoldsRequestsUntilTheUnitReports) {
   EXPECT_THAT(array.replica(1, 0).requests, IsEmpty());
 }
 
-TEST(AnArrayWideRequest, LeavesInBatchesThatOthersCanPass) {
+TEST(AnArrayWideRequest, LeavesInOneTurnBehindStopsAndSingleOrders) {
   ScriptedArray array{400};
   array.run(ScriptedArray::warm_up);
   const std::uint64_t before = array.gateway.traffic().sent;
   array.gateway.submit({every_turbine(400), curtailment(50, reference_model)}, array.now);
   array.gateway.submit({{399}, less_power}, array.now);
+  array.gateway.submit({{399}, {.run = false}}, array.now);
   array.run(1ms);
-  EXPECT_LT(array.gateway.traffic().sent - before, 100);
-  EXPECT_EQ(array.replica(399, 0).requests.at(0).change, less_power);
+  EXPECT_EQ(array.gateway.traffic().sent - before, 400 * 3);
+  const auto& requests = array.replica(399, 0).requests;
+  ASSERT_THAT(requests, SizeIs(3));
+  EXPECT_EQ(requests[0].change, Change{.run = false});
+  EXPECT_EQ(requests[1].change, less_power);
+  EXPECT_EQ(requests[2].id, array.replica(0, 0).requests.at(0).id);
 
-  array.run(15ms);
-  EXPECT_EQ(array.gateway.traffic().sent - before, 401 * 3);
-  EXPECT_EQ(array.replica(399, 0).requests.at(1).id, array.replica(0, 0).requests.at(0).id);
+  array.run(60ms);
+  EXPECT_THAT(array.replica(0, 0).requests, SizeIs(1)) << "a copy could not make its start";
 }
 
 }  // namespace

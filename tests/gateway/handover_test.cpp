@@ -138,7 +138,7 @@ using AGatewaysDisk = Site;
 
 // The read hangs as it opens a pipe.
 TEST_F(AGatewaysDisk, IsFailingWhileItsWitnessHangs) {
-  const std::filesystem::path page = folder(0) / "witness-0";
+  const std::filesystem::path page = folder(0) / "witness";
   kill(0);
   remove(page);
   ASSERT_EQ(::mkfifo(page.c_str(), 0600), 0);
@@ -156,13 +156,13 @@ TEST_F(AGatewaysDisk, IsFailingWhileItsWitnessCannotBeRead) {
     return until([&] { return call(0, "GET", "gateways").body["disk"] == state; });
   };
   kill(0);
-  remove(folder(0) / "witness-0");
-  create_directory(folder(0) / "witness-0");
+  remove(folder(0) / "witness");
+  create_directory(folder(0) / "witness");
   start(0);
   EXPECT_TRUE(disk_is("failing"));
   pass(2s);
   EXPECT_THAT(call(1, "GET", "alarms").body.dump(), testing::HasSubstr("gateway_disk_failing"));
-  remove(folder(0) / "witness-0");
+  remove(folder(0) / "witness");
   EXPECT_TRUE(disk_is("ok"));
 }
 

@@ -212,7 +212,7 @@ TEST_F(MaintenanceLocks, AreSentAtOnceAndAnsweredOnceTheyAreWitnessedOnDisk) {
   ASSERT_EQ(requests(0, 1).size(), 1);
   machines[1].is_paused = false;
   ASSERT_TRUE(decide_until([&] { return answer->status == 200; }));
-  EXPECT_TRUE(WitnessFile{folder(0)}.load().at(1).values.locks.holds(lock_id_of("olga")));
+  EXPECT_TRUE(WitnessFile{folder(0)}.load().at(1).entry.values.locks.holds(lock_id_of("olga")));
 }
 
 TEST_F(MaintenanceLocks, OfAllDoNotSucceedWithoutATurbineThatWasAddedMeanwhile) {

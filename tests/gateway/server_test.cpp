@@ -324,6 +324,32 @@ TEST(ARequest, IsNotMadeNewerByWhatFollowsIt) {
                         false);
 }
 
+// The server is busy for `wait` after the client has closed its sending half.
+bool is_reader_gone_after(Duration wait) {
+  asio::io_context io;
+  std::optional<bool> is_gone;
+  const HttpServer server{io, test_address, 0,
+                          [&](const HttpRequest& request, const Respond& respond) {
+                            is_gone = request.has_sender_left().value();
+                            respond(json_response("{}"));
+                          }};
+  tcp::socket client{io};
+  client.connect({test_ip, server.port()});
+  asio::write(client, asio::buffer(std::string_view{"GET / HTTP/1.1\r\n\r\n"}));
+  client.shutdown(tcp::socket::shutdown_send);
+  std::this_thread::sleep_for(wait);
+  while (!is_gone) io.run_one();
+  return *is_gone;
+}
+
+TEST(AReader, ThatHasClosedItsSendingHalfCountsAsGoneOnlyAfterALongWait) {
+  EXPECT_TRUE(is_reader_gone_after(300ms));
+  // A machine may stall for that long, but not twenty times in a row.
+  bool is_gone = true;
+  for (int attempt = 0; attempt < 20 && is_gone; ++attempt) is_gone = is_reader_gone_after(0ms);
+  EXPECT_FALSE(is_gone);
+}
+
 TEST(ARequest, IsNotMadeNewerByAKernelWhoseTicksAreLate) {
   expect_arrival_before([](tcp::socket&) { set_tick_lag(30ms); }, false);
   set_tick_lag(0ms);

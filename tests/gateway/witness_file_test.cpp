@@ -77,7 +77,7 @@ TEST_F(AStopsAnswer, WaitsForTheNextReportIfTheSealsAreLost) {
   });
   pass(110ms);
   EXPECT_EQ(answer->status, 200);
-  EXPECT_FALSE(WitnessFile{folder(0)}.load().at(1).values.setpoints.run);
+  EXPECT_FALSE(WitnessFile{folder(0)}.load().at(1).entry.values.setpoints.run);
 }
 
 TEST_F(AStopsAnswer, IsUnknownAfterHalfASecondIfNoGatewaysSaveEnds) {
@@ -89,7 +89,7 @@ TEST_F(AStopsAnswer, IsUnknownAfterHalfASecondIfNoGatewaysSaveEnds) {
 TEST_F(AStopsAnswer, RestsOnAnotherGatewaysCopyIfItsOwnDiskHangs) {
   hang_disk_of(0);
   EXPECT_LT(time_to_stop(), 200ms);
-  EXPECT_FALSE(WitnessFile{folder(1)}.load().at(1).values.setpoints.run);
+  EXPECT_FALSE(WitnessFile{folder(1)}.load().at(1).entry.values.setpoints.run);
 }
 
 TEST_F(AStopsAnswer, IsUnknownAtOnceIfEveryGatewaysDiskIsFull) {

@@ -111,7 +111,7 @@ TEST_F(ReplacedGatewayDisks, KeepTheLatchOfATurbineThatHasFallenSilent) {
     pass(1500ms);
   }
   for (const int gateway : {0, 1}) {
-    EXPECT_EQ(WitnessFile{folder(gateway)}.load().at(1).latched, StopCause::turbine_fault);
+    EXPECT_EQ(WitnessFile{folder(gateway)}.load().at(1).entry.latched, StopCause::turbine_fault);
   }
 }
 

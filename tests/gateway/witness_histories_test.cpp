@@ -120,7 +120,7 @@ class RandomHistory {
 
   void copy_disk(Machine& at) {
     tell("gateway-copy", at.copies.size());
-    at.copies.push_back({{at.witness.entry(0)}, at.witness.notes(), at.taken_in});
+    at.copies.push_back({{at.witness.entry(0)}, {at.witness.copy_of(0).note}, at.taken_in});
   }
 
   void reboot(Machine& at, const GatewayDisk& disk) {

@@ -909,7 +909,7 @@ class AWitnessOfASecondTrip : public AWitness {
     latch = {unit.cycle, StopCause::no_majority};
     talk();
     first_entry = witness.entry(0);
-    first_notes = witness.notes();
+    first_notes = {witness.copy_of(0).note};
     order({.release_stop = latch.since});
     latch = {};
     talk();
@@ -951,7 +951,7 @@ TEST_F(AWitnessOfASecondTrip, ThatItSawOnlyInAnOutageTakesItForLiftedInALaterRun
   Report alone = report();
   alone.sample.feedback.accepted_cycle = alone.decided = alone.sample.cycle - 5;
   witness.on_sample(0, alone, /*is_deciding=*/false);
-  reboot_with(witness.notes());
+  reboot_with({witness.copy_of(0).note});
   restart_the_plant_with({});
   EXPECT_FALSE(witness.runs_without_its_latch(0));
 }
@@ -1367,7 +1367,7 @@ TEST_F(AWitness, SavesAgainWhatItsDiskHasRefused) {
   ASSERT_TRUE(witnesses[0].next_save());
   EXPECT_FALSE(witnesses[0].next_save());
   witnesses[0].save_finished(false);
-  EXPECT_TRUE(witnesses[0].next_save().value().at(0).values.locks.holds(olga));
+  EXPECT_TRUE(witnesses[0].next_save().value().at(0).second.entry.values.locks.holds(olga));
   witnesses[0].save_finished(true);
   talk();
   EXPECT_FALSE(witnesses[0].next_save());

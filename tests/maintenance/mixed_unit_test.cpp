@@ -87,7 +87,7 @@ TEST_F(AMixedUnit, IsRaisedAgainAfterItsDisksHaveGoneBackOnceAllThreeCan) {
   restart_all(true, {newer, newer, newer});
   ASSERT_TRUE(reaches(newer.newest));
 
-  const WitnessNotes notes = gateway.witness().notes();
+  const WitnessNotes notes{gateway.witness().copy_of(0).note};
   gateway = Gateway{gateway_node_config_of(0, Rig::schedule(), Rig::site_key, os::installed_laws()),
                     Incarnation{78}, newer};
   gateway.witness().load({WitnessEntry{}}, notes);

@@ -93,7 +93,7 @@ TEST(OldData, HasItsWitnessedLocksInEitherSlot) {
     ++bytes.at(damaged * bytes.size() / 2);
     write_text(page, bytes);
     migrate_machine(data.path());
-    EXPECT_EQ(gateway::WitnessFile{data / "gateway-0"}.load().at(2).locks().size(), 2);
+    EXPECT_EQ(gateway::WitnessFile{data / "gateway-0"}.load().at(2).entry.locks().size(), 2);
   }
 }
 
@@ -107,7 +107,7 @@ TEST(OldData, NamesTodaysShippedLawsAndKeepsTheirParameters) {
   for (const int format : {10, 11, 12, 13}) {
     const OldData data{format, {"gateway-0", replica, "turbine-5-seat-0"}};
     migrate_machine(data.path());
-    const gateway::WitnessEntries entries = gateway::WitnessFile{data / "gateway-0"}.load();
+    const gateway::WitnessCopies copies = gateway::WitnessFile{data / "gateway-0"}.load();
     for (const auto& [turbine, law, parameter, value] :
          {std::tuple{0U, pitch_and_brake, 0U, 177}, {5U, storm_control, 7U, 2'500}}) {
       SCOPED_TRACE(fmt::format("turbine {} in format {}", turbine, format));
@@ -117,9 +117,9 @@ TEST(OldData, NamesTodaysShippedLawsAndKeepsTheirParameters) {
       EXPECT_EQ(state.configuration.format, oldest_format);
       EXPECT_EQ(state.in_force.setpoints.tuning_for(law.family()).at(parameter), value);
       if (format < 12) continue;
-      EXPECT_EQ(entries.at(turbine).law, state.configuration.law);
-      EXPECT_EQ(entries.at(turbine).values, state.newest_setpoints());
-      EXPECT_EQ(entries.at(turbine).seal.top, state.seal.top);
+      EXPECT_EQ(copies.at(turbine).entry.law, state.configuration.law);
+      EXPECT_EQ(copies.at(turbine).entry.values, state.newest_setpoints());
+      EXPECT_EQ(copies.at(turbine).entry.seal.top, state.seal.top);
     }
   }
 }
@@ -144,8 +144,8 @@ TEST(OldData, OfAWitnessOnAFullDiskIsNeverTakenForEmpty) {
   }
   EXPECT_THROW(gateway::WitnessFile{data / "gateway-0"}.load(), std::runtime_error);
   migrate_machine(data.path());
-  EXPECT_EQ(gateway::WitnessFile{data / "gateway-0"}.load().at(2).locks().size(), 2);
-  EXPECT_NE(gateway::WitnessNoteFile{data / "gateway-0"}.load().at(3).latch.since, Cycle{});
+  EXPECT_EQ(gateway::WitnessFile{data / "gateway-0"}.load().at(2).entry.locks().size(), 2);
+  EXPECT_NE(gateway::WitnessFile{data / "gateway-0"}.load().at(3).note.latch.since, Cycle{});
 }
 
 TEST(NewerData, InARunIsRefused) {
@@ -212,7 +212,7 @@ TEST(Migration, GivesTheWitnessTheLocksOfALedgerThatIsDamagedElsewhere) {
   Database::open_as_it_is(data / "gateway-0/accounts.db")
       .execute("UPDATE entries SET body = replace(body, '2400000', '2900000')");
   migrate_machine(data.path());
-  EXPECT_EQ(gateway::WitnessFile{data / "gateway-0"}.load().at(2).locks().size(), 2);
+  EXPECT_EQ(gateway::WitnessFile{data / "gateway-0"}.load().at(2).entry.locks().size(), 2);
 }
 
 std::ptrdiff_t proofs_after_migration(const OldData& data) {
@@ -270,17 +270,18 @@ TEST(Migration, GivesTheWitnessTheOpenLocksButReplacesNothingThatItKnows) {
     const OldData data{format, {"gateway-0"}};
     migrate_machine(data.path());
     gateway::WitnessFile witness{data / "gateway-0"};
-    gateway::WitnessEntries entries = witness.load();
-    EXPECT_EQ(entries.at(1), gateway::WitnessEntry{});
-    EXPECT_TRUE(entries.at(2).is_inherited);
-    EXPECT_EQ(entries.at(2).locks().size(), 2);
+    gateway::WitnessCopies copies = witness.load();
+    EXPECT_EQ(copies.at(1).entry, gateway::WitnessEntry{});
+    EXPECT_TRUE(copies.at(2).entry.is_inherited);
+    EXPECT_EQ(copies.at(2).entry.locks().size(), 2);
 
-    entries[2] = {.seal = {.top = Mark{9}}};
-    ASSERT_TRUE(witness.save(entries));
+    copies[2].entry = {.seal = {.top = Mark{9}}};
+    ASSERT_TRUE(witness.save({{2, copies[2]}}));
     const OldData put_back{format, {"gateway-0"}};
-    fs::copy(data / "gateway-0/witness-0", put_back / "gateway-0");
+    fs::copy(data / "gateway-0/witness", put_back / "gateway-0");
     migrate_machine(put_back.path());
-    EXPECT_EQ(gateway::WitnessFile{put_back / "gateway-0"}.load(), entries);
+    EXPECT_TRUE(std::ranges::equal(gateway::WitnessFile{put_back / "gateway-0"}.load(), copies, {},
+                                   &gateway::WitnessCopy::entry, &gateway::WitnessCopy::entry));
   }
 }
 

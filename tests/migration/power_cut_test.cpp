@@ -114,7 +114,7 @@ Files meaning_of(const Files& files, const char* name, bool migrates) {
   std::erase_if(meaning, [](const auto& one) { return one.first.extension() == ".db-wal"; });
   for (auto& [file, bytes] : meaning) {
     if (file.extension() == ".db") bytes = dump_of(data / name / file);
-    if (file == "witness-0" && !has_old_stores(data.path())) {
+    if ((file == "witness" || file == "witness-0") && !has_old_stores(data.path())) {
       std::vector<std::byte> entries;
       os::pack(gateway::WitnessFile{data / name}.load(), entries);
       bytes.assign(reinterpret_cast<const char*>(entries.data()), entries.size());

@@ -15,6 +15,7 @@ struct LargeCachedFile final : File {
   }
   bool write(std::size_t offset, Bytes bytes) override {
     std::ranges::copy(bytes, &cache.at(offset));
+    ++writes;
     return true;
   }
   bool sync() override {
@@ -37,6 +38,7 @@ struct LargeCachedFile final : File {
   std::optional<std::size_t> bad_offset;
   bool is_syncing = true;
   int syncs = 0;
+  int writes = 0;
 };
 
 DiskState numbered(std::uint64_t number) { return {.ceiling = Cycle{number}}; }
@@ -71,6 +73,7 @@ TEST(AGroupsStore, SavesABatchWithOneSyncAndSyncsAllThatItFoundWithOneMore) {
   GroupStore first{file, group};
   ASSERT_TRUE(save_all(first, group, 1'000));
   EXPECT_EQ(file.syncs, 1);
+  EXPECT_LE(file.writes, 10) << "its states share blocks";
 
   GroupStore second{file, group};
   for (const TurbineId unit : group.units()) EXPECT_EQ(number_in(second, unit), 1'000U + unit);
@@ -102,12 +105,14 @@ TEST(AGroupsStore, LosesNothingSavedToKillsFailedSyncsAndPowerCuts) {
   EXPECT_EQ(saved.size(), group.size);
 }
 
-TEST(AGroupsStore, LosesOnlyOneUnitToADamagedBlockAndIsUntouchedIfOneCannotBeRead) {
+TEST(AGroupsStore, LosesOnlyTheStatesInADamagedBlockAndIsUntouchedIfOneCannotBeRead) {
   constexpr Group group{0, 3};
   LargeCachedFile file;
   GroupStore store{file, group};
-  ASSERT_TRUE(save_all(store, group, 10));
-  file.cache[2 * Store::block_bytes] ^= std::byte{1};
+  for (const TurbineId unit : group.units()) {
+    ASSERT_TRUE(store.write(unit, numbered(10 + unit)) && store.sync());
+  }
+  file.cache[Store::block_bytes] ^= std::byte{1};
   const GroupStore damaged{file, group};
   EXPECT_EQ(number_in(damaged, 0), 10U);
   EXPECT_FALSE(damaged.found(1));
@@ -117,6 +122,34 @@ TEST(AGroupsStore, LosesOnlyOneUnitToADamagedBlockAndIsUntouchedIfOneCannotBeRea
   GroupStore unread{file, group};
   EXPECT_THROW(unread.require_loaded("data"), std::system_error);
   EXPECT_FALSE(unread.write(0, numbered(20)));
+}
+
+TEST(AGroupsStore, KeepsAStateThatRestsWhileOthersGoRoundTheFile) {
+  constexpr Group group{0, 3};
+  LargeCachedFile file;
+  GroupStore store{file, group};
+  ASSERT_TRUE(save_all(store, group, 10));
+  for (std::uint64_t number = 20; number <= 60; ++number) {
+    ASSERT_TRUE(store.write(static_cast<TurbineId>(number % 2), numbered(number)) && store.sync());
+  }
+  const GroupStore again{file, group};
+  EXPECT_EQ(number_in(again, 0), 60U);
+  EXPECT_EQ(number_in(again, 1), 59U);
+  EXPECT_EQ(number_in(again, 2), 12U);
+}
+
+TEST(AGroupsStore, CallsNothingSavedThatACopyInItsPlaceWouldOutrank) {
+  constexpr Group group{0, 3};
+  for (std::uint64_t saves = 1; saves <= 14; ++saves) {
+    LargeCachedFile copy;
+    GroupStore further{copy, group};
+    for (std::uint64_t count = 0; count < saves; ++count) ASSERT_TRUE(save_all(further, group, 10));
+    LargeCachedFile file;
+    GroupStore store{file, group};
+    file.cache = file.platter = copy.platter;
+    ASSERT_TRUE(save_all(store, group, 50) || save_all(store, group, 50));
+    EXPECT_EQ(number_in(GroupStore{file, group}, 2), 52U) << saves;
+  }
 }
 
 TEST(AGroupsStore, OfAnotherGroupIsRefusedAndUntouchedWhicheverUnitHasSaved) {

@@ -174,7 +174,7 @@ TEST_F(AUnit, CommandsNoCycleAgainIfOnlyAGatewayKeepsItsDisk) {
   const Cycle last = sample.cycle;
   const gateway::Witness& witness = unit.gateway().witness();
   const gateway::WitnessEntries entries{witness.entry(Rig::unit)};
-  const gateway::WitnessNotes notes = witness.notes();
+  const gateway::WitnessNotes notes{witness.copy_of(Rig::unit).note};
   unit.gateway().witness() = {0, 1};
   unit.gateway().witness().load(entries, notes);
   unit.rig().hold_for_locks();

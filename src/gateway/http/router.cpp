@@ -154,6 +154,18 @@ void refuse_idempotency_key(const Call& call) {
       "send it without that header");
 }
 
+// A client that has timed out asks again. To serve its first call too would feed the overload that
+// made it wait.
+static void serve_read(const Route& route, const Call& call) {
+  if (call.deadline.is_abandoned()) {
+    throw HttpError(HttpStatus::service_unavailable,
+                    "this gateway is busy, and your side of the connection has closed; ask again, "
+                    "and keep it open until the answer has come",
+                    1s);
+  }
+  route.serve(call);
+}
+
 Router::Router(EventLoop& loop, const Authenticator& authenticator, AuditLog& trail,
                Origins origins)
     : loop_(loop), authenticator_(authenticator), trail_(trail), origins_(std::move(origins)) {}
@@ -302,7 +314,7 @@ void Router::serve_route(const Route& route, Call& call, Exchange& exchange) {
                         (!call.caller.credential.empty() && authenticator_.may_lack_revocation());
   if (!is_needed_to_stop(route)) require_unrevoked(call);
   call.query = query_of(request.target);
-  if (route.method == "GET") return route.serve(call);
+  if (route.method == "GET") return serve_read(route, call);
   if (call.caller.role != AccessRole::none && call.query.contains("call")) {
     return serve_unless_resent(route, call, exchange);
   }

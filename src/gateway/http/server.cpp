@@ -208,6 +208,31 @@ asio::awaitable<void> close_gracefully(SecureStream& stream) {
   co_await close_gracefully(stream.next_layer());
 }
 
+template <typename Stream>
+SenderCheck check_of_sender(std::weak_ptr<Stream*> stream) {
+  return [stream, watch = std::make_shared<os::SenderWatch>()] {
+    const auto open = stream.lock();
+    if (!open || may_be_closing(**open)) return std::optional{true};
+    return watch->has_left(get_lowest_layer(**open).socket().native_handle());
+  };
+}
+
+// A client that has closed only its sending half looks like one that has left, and still wants its
+// answer. So a reader counts as gone only once it has waited for long enough to have given up.
+// A TLS record that follows the request may be a further request, so for that the request's latest
+// date counts.
+template <typename Stream>
+SenderCheck check_of_reader(std::weak_ptr<Stream*> stream, LocalTime earliest, LocalTime latest) {
+  return [stream, earliest, latest]() -> std::optional<bool> {
+    constexpr Duration least_patience = 250ms;
+    const LocalTime given_up_before = local(os::true_now()) - least_patience;
+    const auto open = stream.lock();
+    return !open || (latest < given_up_before && may_be_closing(**open)) ||
+           (earliest < given_up_before &&
+            os::has_peer_closed(get_lowest_layer(**open).socket().native_handle()));
+  };
+}
+
 // A request that has come already may be a stop, so it is served even after an answer that ends
 // the connection.
 template <typename Stream>
@@ -277,12 +302,9 @@ asio::awaitable<void> HttpServer::serve_requests(Stream& stream,
       request.connection = connection;
       // A route may keep the check for longer than the connection lasts.
       const auto lasting = std::make_shared<Stream*>(&stream);
-      request.has_sender_left = [awaited = std::weak_ptr{lasting},
-                                 watch = std::make_shared<os::SenderWatch>()] {
-        const auto open = awaited.lock();
-        if (!open || may_be_closing(**open)) return std::optional{true};
-        return watch->has_left(get_lowest_layer(**open).socket().native_handle());
-      };
+      request.has_sender_left = request.method == "GET"
+                                    ? check_of_reader(std::weak_ptr{lasting}, arrived, *request.arrived_by)
+                                    : check_of_sender(std::weak_ptr{lasting});
       response = co_await answer(std::move(request));
     }
     // Its route failed. Every client takes a lost connection for an unknown outcome.

@@ -73,7 +73,11 @@ void OrderBook::advance(const ArrayView& array, Mark clock, LocalTime now) {
   for (auto timer = timers_.begin(); timer != timers_.end() && timer->first <= now; ++timer) {
     due.push_back(timer->second);
   }
-  std::ranges::stable_partition(due, [this](Ticket one) { return orders_.at(one).order.stops(); });
+  // An order to many turbines takes a while to leave, so it goes last.
+  std::ranges::stable_sort(due, {}, [this](Ticket ticket) {
+    const BookedOrder& booked = orders_.at(ticket);
+    return std::pair{!booked.order.stops(), booked.parts.size() > 1};
+  });
   for (const Ticket ticket : due) serve(ticket, array, clock, now);
 }
 

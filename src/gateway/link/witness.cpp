@@ -445,8 +445,11 @@ void Witness::on_saved(NodeId replica, const SealedState& state) {
     if (is_of_one_generation(disk, state)) *end++ = &disk;
   }
   if (!is_loaded_ || end - newest_first.begin() < 2) return;
-  std::ranges::stable_sort(newest_first.begin(), end, std::greater{},
-                           [](const SealedState* disk) { return position_of(*disk); });
+  for (auto* next : {newest_first.begin(), newest_first.begin() + 1}) {
+    auto* newest = std::ranges::max_element(
+        next, end, {}, [](const SealedState* disk) { return position_of(*disk); });
+    std::rotate(next, newest, newest + 1);
+  }
   record(unit, *newest_first[1]);
 }
 

@@ -39,6 +39,12 @@ constexpr Duration totals_period = 100ms;  // short, as a gateway records nothin
 constexpr Duration shortest_shutdown = 20ms;
 constexpr Duration longest_shutdown = 2s;
 
+// An order to every turbine may list each one's number, expiry, known stops, revision, generation
+// and limit. Those take at most 80 bytes, which leaves room for the farm to grow by half.
+std::size_t most_body_bytes(std::size_t turbines) {
+  return std::max(HttpLimits{}.body_bytes, 128 * turbines);
+}
+
 std::vector<NetworkAddresses> addresses_of_gateways(const Schedule& schedule) {
   std::vector<NetworkAddresses> all;
   std::ranges::transform(schedule.gateways, std::back_inserter(all),
@@ -87,7 +93,7 @@ class GatewayServer : public EventLoop {
               serve_call(request, respond);
               if (request.method != "GET") advance_soon();
             },
-            {}, args.certificate) {
+            {.body_bytes = most_body_bytes(args.schedule.config.turbines)}, args.certificate) {
     port_.links().relink(self_, args.peers);
     // Only a burst of orders fills an envelope, so a path that drops long ones would not show until
     // then. Every IPv4 host takes a packet of 576 bytes.

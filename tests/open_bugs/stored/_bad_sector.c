@@ -1,4 +1,4 @@
-// Preloaded, this makes reads of one 4 KiB block of each file named witness-0 fail with EIO, as a
+// Preloaded, this makes reads of one 4 KiB block of each file named witness fail with EIO, as a
 // bad sector does. Like a real disk's, it is mended by writing it. It lies in the file's unused
 // tail.
 #define _GNU_SOURCE
@@ -20,7 +20,7 @@ static int touches_it(int file, off_t at, size_t bytes) {
   if (is_mended || fstat(file, &status) != 0 || !S_ISREG(status.st_mode)) return 0;
   char link[32], path[4096] = "";
   snprintf(link, sizeof link, "/proc/self/fd/%d", file);
-  if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, "/witness-0")) return 0;
+  if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, "/witness")) return 0;
   if (at < 0) at = lseek(file, 0, SEEK_CUR);
   return at < status.st_size && at + (off_t)bytes > status.st_size - 4096;
 }

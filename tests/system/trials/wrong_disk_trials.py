@@ -245,7 +245,7 @@ async def a_gateway_that_loses_its_disk_withdraws_no_objection(t: Trial) -> None
     await asyncio.sleep(1.5)
     await t.site.switch_off(G1)
     files = t.site.read_disk(G1)
-    t.site.write_disks({G1: files | {"witness-0": t.draw.randbytes(len(files["witness-0"]))}})
+    t.site.write_disks({G1: files | {"witness": t.draw.randbytes(len(files["witness"]))}})
     t.site.switch_on(G1)
     await asyncio.sleep(4)
     row = await t.row(0, gateway=0)
