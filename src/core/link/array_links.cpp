@@ -75,14 +75,19 @@ void ArrayLinks::post(NodeId to, const Message& message, LocalTime not_after) {
   node_->post({&node, 1}, to.unit, unit.head(), message, {.not_after = not_after});
 }
 
-void ArrayLinks::post(TurbineId unit, std::bitset<replicas_per_unit> replicas,
-                      const Message& message) {
+std::bitset<replicas_per_unit> ArrayLinks::offer(TurbineId unit,
+                                                 std::bitset<replicas_per_unit> replicas,
+                                                 const Message& message, LocalTime now) {
   const UnitLinks& links = units_.at(unit);
   Bounded<Instance, replicas_per_unit> nodes;
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    if (replicas[index]) nodes.push_back(links.node_of(NodeId::replica(unit, index)));
+    const Instance node = links.node_of(NodeId::replica(unit, index));
+    if (!replicas[index] || !node_->has_credit(node, now)) continue;
+    nodes.push_back(node);
+    replicas.reset(index);
   }
   node_->post(nodes, unit, links.head(), message);
+  return replicas;
 }
 
 std::optional<Datagram> ArrayLinks::transmit(LocalTime now) { return node_->transmit(now); }

@@ -33,8 +33,10 @@ class ArrayLinks {
 
   // To a replica's assigned instance, or to a gateway. It is dropped if it has not left in time.
   void post(NodeId to, const Message& message, LocalTime not_after = LocalTime::max());
-  // The same to several of a unit's replicas, for the cost of one encoding.
-  void post(TurbineId unit, std::bitset<replicas_per_unit> replicas, const Message& message);
+  // The same to several of a unit's replicas, for the cost of one encoding. It leaves out those
+  // whose links have spent their budget for now, and returns them.
+  std::bitset<replicas_per_unit> offer(TurbineId unit, std::bitset<replicas_per_unit> replicas,
+                                       const Message& message, LocalTime now);
   std::optional<Datagram> transmit(LocalTime now);
 
   [[nodiscard]] const Assignment& assignment(TurbineId unit) const;

@@ -113,6 +113,12 @@ LinkRoom Channel::room(LocalTime now) const {
   return congestion_.share(now) < 1 ? LinkRoom::congested : LinkRoom::budgeted;
 }
 
+bool Channel::has_credit(LocalTime now) const {
+  LinkCredit credit = credit_;
+  credit.refill(now, congestion_.share(now));
+  return credit.allows(RowClass::order);
+}
+
 void Channel::post(RowQueue& queue, const QueuedRow& row) {
   const RowClass row_class = row.traits.row_class;
   has_urgent_backlog_ |= row.traits.is_urgent;

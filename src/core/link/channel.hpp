@@ -69,6 +69,7 @@ class Channel {
   // ---- Sending ----
 
   [[nodiscard]] LinkRoom room(LocalTime now) const;
+  [[nodiscard]] bool has_credit(LocalTime now) const;
   void post(RowQueue& queue, const QueuedRow& row);
   void touch() { owes_time_ = true; }
   // Drops the rows that wait. The peer is still sent a frame.

@@ -402,6 +402,11 @@ LinkRoom NodeLinks::room_to(Instance peer, LocalTime now) const {
   return link ? parts_->channels_[*link].room(now) : LinkRoom::unlimited;
 }
 
+bool NodeLinks::has_credit(Instance peer, LocalTime now) const {
+  const std::optional<LinkIndex> link = endpoint().link_to(peer);
+  return !link || parts_->channels_[*link].has_credit(now);
+}
+
 std::optional<Datagram> NodeLinks::transmit(LocalTime now, Stamp stamp) {
   return parts_->transmit(now, stamp);
 }

@@ -76,6 +76,8 @@ class NodeLinks {
   void touch(Instance peer);
 
   [[nodiscard]] LinkRoom room_to(Instance peer, LocalTime now) const;
+  // Whether the link's budget would let a frame of orders leave now.
+  [[nodiscard]] bool has_credit(Instance peer, LocalTime now) const;
 
   // The next frame. Send it at once, because any delay counts as time on the wire.
   std::optional<Datagram> transmit(LocalTime now, Stamp stamp = {});

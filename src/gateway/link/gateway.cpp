@@ -237,6 +237,7 @@ LocalTime Gateway::advance(LocalTime now) {
     order_unit(turbine, order, now);
   control_export(now);
   orders_.advance(view_, witness_.clock(now), now);
+  orders_.post_to(links_, view_, now);
   sort_finished();
   return std::max(now, std::min({now + 1s, drainer_.next_due().value_or(LocalTime::max()),
                                  reconfigurer_.next_due().value_or(LocalTime::max()),
@@ -245,7 +246,7 @@ LocalTime Gateway::advance(LocalTime now) {
 }
 
 std::optional<Datagram> Gateway::transmit(LocalTime now) {
-  // Messages for a turbine that has just been retired are dropped, and their requests time out.
+  // Messages for a turbine that has just been retired are dropped.
   // So is an order that has run out, as when this gateway has hung.
   for (const UnsentMessage& unsent : outbox_) {
     const auto* testimony = std::get_if<Testimony>(&unsent.message);
@@ -257,10 +258,6 @@ std::optional<Datagram> Gateway::transmit(LocalTime now) {
                unsent.message);
   }
   outbox_.clear();
-  for (const auto& [turbine, replicas, request] : orders_.unsent()) {
-    if (!view_.numbers().is_retired(turbine)) links_.post(turbine, replicas, request);
-  }
-  orders_.mark_sent();
   return links_.transmit(now);
 }
 

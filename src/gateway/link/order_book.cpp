@@ -59,13 +59,26 @@ bool OrderBook::check_that_it_answers(NodeId replica, const ArrayView& array, Lo
   if (found == not_answering_.end()) return true;
   if (now - found->second >= array.cycle_length() * limits::report_period_cycles) {
     found->second = now;
-    unsent_.push_back({replica.unit, ReplicaSet{}.set(replica.index), {ids_.next(), only_ask}});
+    unsent_.push_back({replica.unit, ReplicaSet{}.set(replica.index), {ids_.next(), only_ask}, now});
   }
   return false;
 }
 
 LocalTime OrderBook::next_due() const {
-  return timers_.empty() ? LocalTime::max() : timers_.begin()->first;
+  return timers_.empty() ? next_offer_ : std::min(next_offer_, timers_.begin()->first);
+}
+
+// One that has waited until its order may send it again is dropped. So is one for a turbine that
+// has just been retired, whose order then times out.
+void OrderBook::post_to(ArrayLinks& links, const ArrayView& array, LocalTime now) {
+  const LocalTime oldest = now - array.cycle_length() * resend_cycles;
+  for (UnsentRequest& each : unsent_) {
+    const bool is_wanted = each.made > oldest && !array.numbers().is_retired(each.turbine);
+    each.replicas =
+        is_wanted ? links.offer(each.turbine, each.replicas, each.request, now) : ReplicaSet{};
+  }
+  std::erase_if(unsent_, [](const UnsentRequest& each) { return each.replicas.none(); });
+  next_offer_ = unsent_.empty() ? LocalTime::max() : now + array.cycle_length() / 10;
 }
 
 void OrderBook::advance(const ArrayView& array, Mark clock, LocalTime now) {
@@ -89,7 +102,7 @@ void OrderBook::serve(Ticket ticket, const ArrayView& array, Mark clock, LocalTi
   for (std::size_t position = 0; TurbineOrder & part : booked.parts) {
     while (part.due() <= now) {
       context.has_room = has_room_at(submission.turbines[position], is_first_attempt(submission));
-      take(part.on_timer(context), {ticket, position}, booked);
+      take(part.on_timer(context), {ticket, position}, booked, now);
     }
     next = std::min(next, part.due());
     ++position;
@@ -109,16 +122,16 @@ void OrderBook::on_answer(NodeId replica, const Answer& answer, const ArrayView&
     TurbineOrder& part = booked.parts[position];
     const OrderOutput output =
         part.on_answer(replica.index, answer, {booked.order, array, laws_, ids_, now});
-    take(output, {ticket, position}, booked);
+    take(output, {ticket, position}, booked, now);
     if (!output.has_ended) ++next;
     if (booked.unfinished == 0 || part.due() < booked.due) settle(ticket, booked, part.due());
   }
 }
 
-void OrderBook::take(const OrderOutput& output, PartOfOrder part, BookedOrder& booked) {
+void OrderBook::take(const OrderOutput& output, PartOfOrder part, BookedOrder& booked, LocalTime now) {
   const TurbineId turbine = booked.order.submission.turbines[part.position];
   const std::optional<Request>& request = booked.parts[part.position].request();
-  if (request && output.send_to.any()) unsent_.push_back({turbine, output.send_to, *request});
+  if (request && output.send_to.any()) unsent_.push_back({turbine, output.send_to, *request, now});
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     if (output.silent[index]) not_answering_.try_emplace(NodeId::replica(turbine, index));
   }

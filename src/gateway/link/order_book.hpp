@@ -9,6 +9,7 @@
 #include <set>
 #include <vector>
 
+#include "core/link/array_links.hpp"
 #include "gateway/link/job_list.hpp"
 #include "gateway/link/turbine_order.hpp"
 
@@ -17,12 +18,6 @@ namespace tidal::gateway {
 struct Finished {
   Ticket ticket;
   Result result;
-};
-
-struct UnsentRequest {
-  TurbineId turbine = 0;
-  ReplicaSet replicas;
-  Request request;
 };
 
 class OrderBook {
@@ -39,8 +34,9 @@ class OrderBook {
   void on_answer(NodeId replica, const Answer& answer, const ArrayView& array, LocalTime now);
   [[nodiscard]] LocalTime next_due() const;
 
-  [[nodiscard]] const std::vector<UnsentRequest>& unsent() const { return unsent_; }
-  void mark_sent() { unsent_.clear(); }
+  // A request whose link has spent its budget waits here for a moment, and then shares a frame with
+  // those that came meanwhile. So the busier a link is, the more orders each of its frames has.
+  void post_to(ArrayLinks& links, const ArrayView& array, LocalTime now);
   std::vector<Finished> take_finished() { return std::exchange(finished_, {}); }
 
  private:
@@ -51,13 +47,20 @@ class OrderBook {
     LocalTime due;  // no part is due earlier
   };
 
+  struct UnsentRequest {
+    TurbineId turbine = 0;
+    ReplicaSet replicas;
+    Request request;
+    LocalTime made;
+  };
+
   struct PartOfOrder {
     Ticket ticket;
     std::size_t position = 0;
   };
 
   void serve(Ticket ticket, const ArrayView& array, Mark clock, LocalTime now);
-  void take(const OrderOutput& output, PartOfOrder part, BookedOrder& booked);
+  void take(const OrderOutput& output, PartOfOrder part, BookedOrder& booked, LocalTime now);
   // Sets its timer, or closes it if all its parts have ended.
   void settle(Ticket ticket, BookedOrder& booked, LocalTime due);
   [[nodiscard]] bool has_room_at(TurbineId turbine, bool is_new) const;
@@ -71,6 +74,7 @@ class OrderBook {
   std::vector<std::vector<PartOfOrder>> open_at_;  // by turbine, oldest first
   std::map<NodeId, LocalTime> not_answering_;      // with when each was last asked
   std::vector<UnsentRequest> unsent_;
+  LocalTime next_offer_ = LocalTime::max();  // of those that wait for their links
   std::vector<Finished> finished_;
 };
 

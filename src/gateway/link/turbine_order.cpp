@@ -12,7 +12,6 @@
 namespace tidal::gateway {
 namespace {
 
-constexpr std::int64_t resend_cycles = 3;
 // An answer takes up to four cycles: to wait for a wake, enter the log, be confirmed, and be saved.
 constexpr std::int64_t overdue_answer_cycles = 5;
 // Of a stop, for a first report, which takes two report periods.

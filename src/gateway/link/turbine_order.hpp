@@ -22,6 +22,9 @@ namespace tidal::gateway {
 
 using ReplicaSet = std::bitset<replicas_per_unit>;
 
+// No request is sent again sooner.
+inline constexpr std::int64_t resend_cycles = 3;
+
 // All that one input may read or use besides the machine's own state. Only a timer needs the last
 // three.
 struct OrderContext {

@@ -29,6 +29,7 @@ AwaitedCopies::AwaitedCopies(const Witness& witness, const EventLoop& loop, Peer
 
 void AwaitedCopies::await(ByTurbine wanted, Settled settled) {
   const LocalTime now = loop_.now();
+  drop_copied(wanted);
   waiters_.push_back({std::move(wanted), std::move(settled), now, now + longest_wait});
 }
 
@@ -58,14 +59,10 @@ void AwaitedCopies::advance() {
   const LocalTime now = loop_.now();
   was_asked_ = false;
   const std::uint64_t saved = witness_.saved_changes();
-  if (std::exchange(saved_changes_, saved) != saved ||
-      (witness_.is_loaded() && saved == witness_.changes())) {
-    kept_up_at_ = now;
-  }
+  const bool has_save_ended = std::exchange(saved_changes_, saved) != saved;
+  if (has_save_ended || (witness_.is_loaded() && saved == witness_.changes())) kept_up_at_ = now;
   for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
-    std::erase_if(waiter->lacking, [&](const auto& each) {
-      return witness_.on_disk(each.first).covers(each.second);
-    });
+    if (has_save_ended) drop_copied(waiter->lacking);
     const bool is_settled = waiter->lacking.empty() || is_hopeless(*waiter);
     if (is_settled) waiter->settled(waiter->lacking);
     waiter = is_settled ? waiters_.erase(waiter) : std::next(waiter);
@@ -77,6 +74,12 @@ void AwaitedCopies::advance() {
     const bool has_new_question = peer.asked_at < waiters_.back().since;
     if (!peer.is_asked && (has_new_question || peer.asked_at <= now - asking_period)) ask(peer);
   }
+}
+
+void AwaitedCopies::drop_copied(ByTurbine& lacking) const {
+  std::erase_if(lacking, [this](const auto& each) {
+    return witness_.on_disk(each.first).covers(each.second);
+  });
 }
 
 bool AwaitedCopies::is_own_disk_out() const {

@@ -52,6 +52,7 @@ class AwaitedCopies {
     LocalTime diskless_at = LocalTime::min();  // when it was last asked in vain
   };
 
+  void drop_copied(ByTurbine& lacking) const;
   [[nodiscard]] bool is_own_disk_out() const;
   [[nodiscard]] bool is_hopeless(const CopyWaiter& waiter) const;
   void ask(OtherWitness& peer);
