@@ -33,7 +33,7 @@ struct ReplicaStart {
   Laws laws;  // they outlive the replica, as do the hosted ones
   Guard guard = unguarded;
   std::span<const HostedLaw> hosted_laws;
-  Hash first_law{};            // of a unit that has never run; by default the first of `laws`
+  Hash first_law{};  // of a unit that has never run; by default the first of `laws`
   Build build;
   bool holds_for_locks = true;  // see seal.hpp. False only in a rig that has no gateway
 };
@@ -65,9 +65,7 @@ class Replica {
 
   // After `advance` its controller asks for a state to save. It is given no other until it has
   // called `save_finished`.
-  const DiskState* next_save() {
-    return persister_.next_save(cycle_);
-  }
+  const DiskState* next_save() { return persister_.next_save(cycle_); }
   void save_finished(bool synced);
   // Call after `next_save` has returned a state, to answer gateways a cycle sooner. `post` then
   // also gives rows that are marked `after_save`. The shell sends those, in their order, as soon
@@ -164,7 +162,7 @@ class Replica {
   Cycle cycle_;
   Cycle stop_requested_in_;
   ClockState clock_state_ = ClockState::cold;  // as of this wake
-  int learning_wakes_ = 0;   // left
+  int learning_wakes_ = 0;                     // left
   int useless_frames_ = 0;   // the turbine's latest in a row, which brought no sample in time
   bool is_assigned_;         // if not, it is a candidate or a learner; see reconfiguration.hpp
   bool has_served_ = false;  // in this cycle

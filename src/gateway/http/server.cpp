@@ -302,9 +302,10 @@ asio::awaitable<void> HttpServer::serve_requests(Stream& stream,
       request.connection = connection;
       // A route may keep the check for longer than the connection lasts.
       const auto lasting = std::make_shared<Stream*>(&stream);
-      request.has_sender_left = request.method == "GET"
-                                    ? check_of_reader(std::weak_ptr{lasting}, arrived, *request.arrived_by)
-                                    : check_of_sender(std::weak_ptr{lasting});
+      request.has_sender_left =
+          request.method == "GET"
+              ? check_of_reader(std::weak_ptr{lasting}, arrived, *request.arrived_by)
+              : check_of_sender(std::weak_ptr{lasting});
       response = co_await answer(std::move(request));
     }
     // Its route failed. Every client takes a lost connection for an unknown outcome.

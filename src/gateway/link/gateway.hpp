@@ -134,8 +134,8 @@ class Gateway {
  private:
   struct UnsentMessage {
     NodeId to;
-    std::variant<TimeOnly, ForceColdStart, DrainOrder, Reconfiguration, ExportAllowance,
-                 Testimony, Recollection, RunCheck>
+    std::variant<TimeOnly, ForceColdStart, DrainOrder, Reconfiguration, ExportAllowance, Testimony,
+                 Recollection, RunCheck>
         message;
     LocalTime until = LocalTime::max();  // it is dropped if it has not left by then
   };

@@ -59,7 +59,8 @@ bool OrderBook::check_that_it_answers(NodeId replica, const ArrayView& array, Lo
   if (found == not_answering_.end()) return true;
   if (now - found->second >= array.cycle_length() * limits::report_period_cycles) {
     found->second = now;
-    unsent_.push_back({replica.unit, ReplicaSet{}.set(replica.index), {ids_.next(), only_ask}, now});
+    unsent_.push_back(
+        {replica.unit, ReplicaSet{}.set(replica.index), {ids_.next(), only_ask}, now});
   }
   return false;
 }
@@ -97,7 +98,8 @@ void OrderBook::advance(const ArrayView& array, Mark clock, LocalTime now) {
 void OrderBook::serve(Ticket ticket, const ArrayView& array, Mark clock, LocalTime now) {
   BookedOrder& booked = orders_.at(ticket);
   const Submission& submission = booked.order.submission;
-  OrderContext context{booked.order, array, laws_, ids_, now, clock, submission.deadline.is_abandoned()};
+  OrderContext context{
+      booked.order, array, laws_, ids_, now, clock, submission.deadline.is_abandoned()};
   LocalTime next = LocalTime::max();
   for (std::size_t position = 0; TurbineOrder & part : booked.parts) {
     while (part.due() <= now) {
@@ -128,7 +130,8 @@ void OrderBook::on_answer(NodeId replica, const Answer& answer, const ArrayView&
   }
 }
 
-void OrderBook::take(const OrderOutput& output, PartOfOrder part, BookedOrder& booked, LocalTime now) {
+void OrderBook::take(const OrderOutput& output, PartOfOrder part, BookedOrder& booked,
+                     LocalTime now) {
   const TurbineId turbine = booked.order.submission.turbines[part.position];
   const std::optional<Request>& request = booked.parts[part.position].request();
   if (request && output.send_to.any()) unsent_.push_back({turbine, output.send_to, *request, now});

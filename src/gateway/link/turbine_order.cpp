@@ -238,7 +238,8 @@ OrderOutput TurbineOrder::send(Cycle unit_cycle, const OrderContext& context) {
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     output.send_to[index] = may_send && tally_.awaits(index);
   }
-  due_ = std::min(deadline_, context.now + context.cycles(cycles_until_resend(request, unit_cycle)));
+  due_ =
+      std::min(deadline_, context.now + context.cycles(cycles_until_resend(request, unit_cycle)));
   return output;
 }
 

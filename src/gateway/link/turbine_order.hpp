@@ -33,9 +33,9 @@ struct OrderContext {
   Laws laws;
   RequestIds& ids;
   LocalTime now;
-  Mark clock{};           // see Request::clock
+  Mark clock{};               // see Request::clock
   bool is_abandoned = false;  // asked once for all turbines, since that takes a system call
-  bool has_room = false;  // the turbine's queue can take one more request of this order's kind
+  bool has_room = false;      // the turbine's queue can take one more request of this order's kind
 
   [[nodiscard]] Duration cycles(std::int64_t count) const { return array.cycle_length() * count; }
 };

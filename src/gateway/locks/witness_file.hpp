@@ -1,5 +1,5 @@
-// The file in which a gateway keeps what it has witnessed (gateway/link/witness.hpp). A save appends
-// the turbines that have changed, and syncs once. Calls block.
+// The file in which a gateway keeps what it has witnessed (gateway/link/witness.hpp). A save
+// appends the turbines that have changed, and syncs once. Calls block.
 #pragma once
 
 #include <filesystem>
@@ -10,8 +10,8 @@
 
 namespace tidal::gateway {
 
-// Earlier releases kept the entries in files named witness-N, and the notes in witness-notes-N. Only
-// src/migration writes these. A turbine's page counts until the new file has that turbine.
+// Earlier releases kept the entries in files named witness-N, and the notes in witness-notes-N.
+// Only src/migration writes these. A turbine's page counts until the new file has that turbine.
 template <typename Item>
 struct TurbinePages {
   using Page = Bounded<Item, 250>;

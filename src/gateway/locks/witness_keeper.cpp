@@ -17,7 +17,8 @@ bool is_own(const WitnessCopy& copy) {
 
 }  // namespace
 
-WitnessKeeper::WitnessKeeper(Witness& witness, EventLoop& loop, const std::filesystem::path& folder, std::size_t turbines)
+WitnessKeeper::WitnessKeeper(Witness& witness, EventLoop& loop, const std::filesystem::path& folder,
+                             std::size_t turbines)
     : witness_(witness), loop_(loop), ledger_(folder / "accounts.db") {
   if (folder.empty()) {
     witness_.load({});
@@ -43,8 +44,7 @@ void WitnessKeeper::load(bool has_ledger_opened) {
   using Found = std::optional<WitnessCopies>;
   const auto read = [this, has_ledger_opened]() -> Found {
     WitnessCopies copies = file_->load();
-    if (has_ledger_opened || std::ranges::any_of(copies, is_own) || !exists(ledger_))
-      return copies;
+    if (has_ledger_opened || std::ranges::any_of(copies, is_own) || !exists(ledger_)) return copies;
     return std::nullopt;
   };
   worker_.run(
@@ -82,9 +82,8 @@ void WitnessKeeper::save(WitnessChanges changes) {
   };
   if (!file_) return finish(true);
   next_turn_ = loop_.now() + least_save_period;
-  worker_.run(
-      [this, shared] { return file_->save(*shared); },
-      finish, [finish](const std::string& /*why*/) { finish(false); });
+  worker_.run([this, shared] { return file_->save(*shared); }, finish,
+              [finish](const std::string& /*why*/) { finish(false); });
 }
 
 WitnessCopy WitnessKeeper::synced(TurbineId turbine) const {

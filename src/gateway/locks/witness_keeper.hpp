@@ -41,7 +41,7 @@ class WitnessKeeper {
   Witness& witness_;
   EventLoop& loop_;
   std::filesystem::path ledger_;
-  std::optional<WitnessFile> file_;           // only the worker touches it
+  std::optional<WitnessFile> file_;  // only the worker touches it
   WitnessCopies synced_;
   LocalTime next_turn_ = LocalTime::min();
   LocalTime last_idle_ = loop_.now();

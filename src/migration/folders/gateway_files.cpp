@@ -80,7 +80,8 @@ void hand_locks_to_witness(const fs::path& folder, const std::vector<LedgerRowV1
       if (!locks.full()) locks.push_back(LockId{holder});
     }
   }
-  if (!changes.empty() && !file.save(changes)) throw DiskError("its locks cannot be saved for the witness", false);
+  if (!changes.empty() && !file.save(changes))
+    throw DiskError("its locks cannot be saved for the witness", false);
 }
 
 int64_t checksum_of(const std::string& row) {
