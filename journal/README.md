@@ -18,6 +18,8 @@ injected fault, usually of `scenarios/calm.toml`.
 - [link-budgets](link-budgets.md): what a link may carry in a cycle, and how it backs off
 - [placing-groups](placing-groups.md): the hosts, names and keys of groups
 - [store-of-a-group](store-of-a-group.md): one file and one sync for fifty units
+- [farm-wide-orders](farm-wide-orders.md): why orders to thousands of turbines were lost, and one state machine for an order
+- [block-log](block-log.md): a group's states and a gateway's witness, each in a few blocks and one sync
 - [containment-in-a-group](containment-in-a-group.md): keeping one unit from taking its group with it
 - [cpu-of-a-group](cpu-of-a-group.md): what a group's controller costs as a real process
 - [tests-of-groups](tests-of-groups.md): each test that went with the old links, and its successor

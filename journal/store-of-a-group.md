@@ -1,5 +1,7 @@
 # One file for a group's states
 
+The layout of a group of more than one has since been replaced; see [block-log](block-log.md).
+
 ## The problem
 
 Each replica had a file, a thread and a sync of its own. An order to the whole farm, or a host's return, made a host sync once for each of its turbines.

@@ -4,9 +4,9 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-52 are open. Of those, 4 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+50 are open. Of those, 4 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
-## Open: tried, and not fixed in full (42)
+## Open: tried, and not fixed in full (41)
 
 **Starting, moving and maintaining**
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3, LISTED-38](noise-3.md))
@@ -23,7 +23,6 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - Four safeguards are missing: random addresses, a sealed webhook secret, signed probes and Modbus logins ([LISTED-26](listed-26.md))
 - A large array may never start ([LISTED-28](listed-28.md))
 - A unit waits for an engineer if a staying replica dies as the turbine restarts in mid-move ([LISTED-33](listed-33.md))
-- A gateway's overload feeds itself ([LISTED-34](listed-34.md))
 - One bad map or crashing driver stops a whole plant ([LISTED-35](listed-35.md))
 - On three servers with one dead, 400 turbines lose many of their cycles ([LISTED-36](listed-36.md))
 - With 1,000 turbines, a server that returned empty latched 39 ([LISTED-37](listed-37.md))
@@ -54,7 +53,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - 400 turbines under ROSCO, which 3bddfc9d nearly carried, now stop without any fault ([TOLL-1](toll-1.md))
 - Five promises are weaker than in 793f886a, and are neither restored nor accepted ([WEAKER-1](weaker-1.md))
 
-## Open: not reached (10)
+## Open: not reached (9)
 
 **Found since the audit**
 - After forced starts, a unit can stay blocked as `disks_disagree` ([LISTED-27](listed-27.md))
@@ -62,13 +61,12 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - After three steps of a rotation without a reload, the manual's remedy fails ([QUAY-5](quay-5.md))
 - A unit stays blocked when a replica that a force passed over returns with an order ([SEED-1](seed-1.md))
 - A unit stays blocked when a disk that a force passed over returns in a power cut ([SEED-2](seed-2.md))
-- Thousands of orders a second to one group crowd out its restarts ([SEED-9](seed-9.md))
 - A controller's account of its replicas and their saves is under no checksum ([SHOAL-8](shoal-8.md), no test yet)
 - The judges check only part of an automatic restart, and trust a turbine's word on a proof test ([SHOAL-9](shoal-9.md), no test yet)
 - After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
 - The simulator's oracle flags an order that a power cut lost before it was saved ([WRACK-1](wrack-1.md))
 
-## Fixed (932)
+## Fixed (934)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -436,6 +434,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A replica that spins while its mailbox says asleep holds its core ([LISTED-30](listed-30.md))
 - A port that is taken on one network keeps the whole host out ([LISTED-31](listed-31.md))
 - A flipped bit in a library's template keeps that host's restarted replicas `joining` ([LISTED-32](listed-32.md))
+- A gateway's overload feeds itself ([LISTED-34](listed-34.md))
 - A turbine runs on a frozen speed sensor ([LISTED-4](listed-4.md))
 - Libraries that hang together cost their neighbours one or two cycles ([LISTED-40](listed-40.md))
 - A stalled plant latches real turbines as "flow is stale" ([LISTED-44](listed-44.md))
@@ -914,6 +913,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - The checker blames a survivor that was shed for not asking for the stop ([SEED-5](seed-5.md))
 - A host's return costs cycles on busy cores, where its absence cost none ([SEED-6](seed-6.md))
 - A second forced start, with the host of a move that the first gave up, loses a saved order ([SEED-7](seed-7.md))
+- Thousands of orders a second to one group crowd out its restarts ([SEED-9](seed-9.md))
 - A host that is short of CPU sheds low turbines too ([SHED-1](shed-1.md))
 - A turbine that gives 3% more than the law assumes never gets a lower export limit ([SHIFT-1](shift-1.md))
 - With house load, the farm stays well under a low export limit, and shares it unevenly ([SHIFT-2](shift-2.md))

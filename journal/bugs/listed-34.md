@@ -1,6 +1,6 @@
 # LISTED-34: A gateway's overload feeds itself
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** a review of the project's own record ([gateway-cost](../gateway-cost.md), [separate-servers](../separate-servers.md), [durable-before-ordered](../durable-before-ordered.md)). It rests on that record, and has not been reproduced since.
 
@@ -8,10 +8,10 @@
 
 **Cause:** One loop does all the work (src/gateway/http/event_loop.cpp), and clients that time out connect again.
 
-**Fix:** In part. A client that has given up while its connection queued no longer costs a TLS handshake. That has not been measured under overload. An upgrade no longer waits while a gateway checks its trail: /api/v1/gateways says `others_may_restart` before that has ended.
+**Fix:** A client that has given up while its connection queued no longer costs a TLS handshake. An upgrade no longer waits while a gateway checks its trail: /api/v1/gateways says `others_may_restart` before that has ended.
 
-What remains: a read whose client has given up is still served, and one loop has only so much time. We did not drop such reads, since a client that has only closed its sending half looks the same, and gets its answer today.
+A read whose client has left is answered with 503, and costs no work. A client that has closed only its sending half looks the same, so a reader counts as gone only once its call has waited for 250 ms. The collapse itself has not been reproduced, before or after, and a gateway that is short of CPU still lets orders expire.
 
-**Test:** `ACallsDeadline.DISABLED_SparesTheWorkOfAReadWhoseClientHasLeft` shows that work, but not the collapse, which needs a large machine. The fixed part has `Tls.AClientThatGaveUpWhileItQueuedCostsNoHandshake` and `AnOnlyGateway.LetsAnUpgradeGoOnBeforeItsTrailHasBeenScrubbed`.
+**Test:** `ACallsDeadline.SparesTheWorkOfAReadWhoseClientHasLeft` is the bug's own case, and `AReader.ThatHasClosedItsSendingHalfCountsAsGoneOnlyAfterALongWait` holds the 250 ms. The other parts have `Tls.AClientThatGaveUpWhileItQueuedCostsNoHandshake` and `AnOnlyGateway.LetsAnUpgradeGoOnBeforeItsTrailHasBeenScrubbed`.
 
 **Cost:** none

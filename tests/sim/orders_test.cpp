@@ -27,6 +27,25 @@ TEST(Dispatch, StartsInOneCycleEverywhereThroughFailoversAndDelaysNoOtherSetpoin
   EXPECT_LT(run.report.figures.setpoint_ack_ms_p99, 40);
 }
 
+TEST(AFloodOfOrders, ToOneGroupLeavesNoneUnknownAndCrowdsOutNoRestart) {
+  const auto run =
+      play(load_scenario(TIDAL_SOURCE_DIR "/tests/sim/scenarios/orders-flood-one-group.toml"));
+  EXPECT_EQ(run.report.figures.setpoints_unknown, 0U);
+  EXPECT_LT(run.report.figures.setpoint_effect_ms_p99, 30);
+  EXPECT_TRUE(run.report.recovered()) << summarize(run);
+}
+
+TEST(AFloodOfOrders, IsNotHeldUpByTheCopiesOfThoseThatWaitForSlowDisks) {
+  Scenario scenario =
+      scenario_with(R"({at_s = 0.5, do = "slow_disk", target = "host:all", delay_ms = 200})",
+                    {.turbines = 50, .hosts = 3, .duration_s = 2, .setpoints_per_s = 1000});
+  scenario.array.turbines_per_station = scenario.array.turbines_per_controller = 50;
+  scenario.operators.dispatch_hz = 10;
+  const auto run = play(scenario);
+  EXPECT_EQ(run.report.figures.setpoints_refused, 0U);
+  EXPECT_LT(run.report.figures.setpoint_effect_ms_p99, 30);
+}
+
 TEST(Setpoints, AreAnsweredInTheCycleAfterTheyAreConfirmedIfTheDisksAreQuick) {
   const auto run = play("");
   const auto within = [&](Duration span) {

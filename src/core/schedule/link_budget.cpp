@@ -13,11 +13,13 @@ constexpr std::size_t heartbeat_row_bytes = 4;
 constexpr std::size_t resent_entry_bytes = 30;
 constexpr std::size_t order_bytes_per_cycle = 12;  // of one unit, during a farm-wide order
 constexpr std::size_t report_bytes_per_cycle = 16;
-constexpr std::size_t bytes_per_input = 6;  // a noisy one, with its share of a recording
+constexpr std::size_t answer_bytes_per_cycle = 14;  // with their seals
+constexpr std::size_t bytes_per_input = 6;          // a noisy one, with its share of a recording
 constexpr std::size_t bytes_per_output = 4;
 // That brings 50 checkpoints of 8 kB, five times ROSCO's, within a second and a half.
 constexpr std::size_t checkpoint_frames = 2;
-// A gateway sends each order as it comes, and a controller answers both before and after its save.
+// A gateway sends each order as it comes while its link has credit, and a controller answers both
+// before and after its save.
 constexpr std::uint16_t request_frames = 10;
 constexpr std::uint16_t answer_frames = 4;
 
@@ -83,7 +85,8 @@ LinkBudget link_budget(const ArrayConfig& config, TurbineId units, NodeId from, 
     return rows_of(units * heartbeat_row_bytes) + full_frames(checkpoint_frames);
   if (to.is_gateway()) {
     const std::size_t reports = units * (report_bytes_per_cycle + (inputs + outputs) / 4);
-    return {full_frames(frames_for(reports)).bytes, answer_frames};
+    const auto answers = static_cast<std::uint32_t>(units * answer_bytes_per_cycle);
+    return {full_frames(frames_for(reports)).bytes + answers, answer_frames};
   }
   if (from.is_gateway()) return {limits::datagram_bytes, request_frames};
   return rows_of(units * order_bytes_per_cycle);

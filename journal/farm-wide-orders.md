@@ -1,0 +1,42 @@
+# Orders to thousands of turbines
+
+## The problem
+
+At 2,000 turbines in groups of 50, most of ten farm-wide power limits a second expired unapplied. In the simulator all were saved even at 4,000. So the cause lay in
+what the simulator does not charge for: the gateway's thread, and the disk.
+
+## What we found
+
+**The plan was a new message, and none was needed.** We meant to add a frame with a bitmap of units. But a row is written against its neighbour ([rows](rows.md)), so
+50 requests that are posted together share a frame already, and so do their answers and seals. The gateway just never posted them together.
+
+| Cause | Change |
+|---|---|
+| The gateway began 32 turbines in each turn of its loop. A busy loop turns less often, so its throughput fell just when it had most to do | An order leaves in one turn, behind stops and single orders |
+| The start was one cycle later for each 500 turbines | Four cycles, whatever the size |
+| Each request was sent again after three cycles, when its answer could not yet have come and a copy could not make the start | A copy is sent early only if it can still make the start |
+| Each turbine asked twice whether the client had left, which is a system call, and took three views of the turbine | Once for each order, and one view |
+| Controllers that shared a disk saved in turns, up to 230 ms late | Deleted. [block-log](block-log.md) writes a fraction of the blocks |
+| The answer was built as a JSON tree | It is written as text |
+| A single order had a frame of its own, and a link dropped what its budget had no room for ([SEED-9](bugs/seed-9.md)) | A request waits for credit, and shares the next frame |
+
+## Each change by itself
+
+FIGURES
+
+## One state machine
+
+`Subrequest` had seven flags, and `Gateway` tested for a stop on 20 lines among its other work. Now `TurbineOrder` is a pure state machine with four stages, a timer and an answer as its inputs,
+and what to send as its output. `OpenOrder` has what its turbines share, and `OrderBook` keeps the timers and the room at each turbine. A gateway takes a stop apart in one place, the stage `stop`.
+
+That covers the link. The routes above it still pass an order from the audit trail to the key's claim and the witness by callbacks, and `Api::advance` still polls them.
+A route may still narrow an order whose sender may have been shut out, and a unit may still leave out a labelled stop's limits, since every gateway must send one body under one id.
+
+## Tests that changed
+
+| Before | Now |
+|---|---|
+| `AnArrayWideRequest.LeavesInBatchesThatOthersCanPass` | `...LeavesInOneTurnBehindStopsAndSingleOrders`: a stop and a single order that came later still arrive first |
+| `AChangeForSeveralTurbines.LeavesTimeForAResend...` expected 8 cycles at 2,000 turbines | 4 at 10,000 |
+
+A request's last wait used to end at the first resend after its deadline. With fewer resends, two gateways then ended one keyed order in the other order, and a test noticed. The wait now ends at the deadline.
