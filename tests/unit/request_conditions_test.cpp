@@ -234,6 +234,16 @@ TEST_F(RequestConditions, TheLastUseOfAKeyIsKnownThoughItsGatewayWasNotAlone) {
   EXPECT_EQ(setpoint_state.isolated_use, IsolatedUse{});
 }
 
+TEST_F(RequestConditions, TheLastUseOfAKeyIsKnownThoughDeputiesPutOffItsStart) {
+  setpoint_state.delay_cycles = {3};
+  Request keyed = request(power);
+  keyed.key = KeyCheck{.gateway = 1};
+  step({keyed});
+  const KeyUse use{.gateway = 1, .latest = cycle};
+  step();
+  EXPECT_EQ(persister.log().last_key_use(setpoint_state), use);
+}
+
 TEST(TheLastUseOfAKey, OutlivesAColdStartOnlyIfThatComesFromItsDiskAndAfterIt) {
   const auto is_kept = [](Mark followed_to, Cycle cold_start) {
     SetpointState state;

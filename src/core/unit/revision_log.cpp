@@ -54,7 +54,7 @@ void RevisionLog::extend(const SetpointState& state, const Requests& requests) {
           omission_in(receipt.request, receipt_id_of(*request)).value_or(Omission::none);
       if (!entry.setpoints && before)
         entry.setpoints = with({*before}, without(request->change, omission)).setpoints;
-      note_key(*request, {version_.revision + 1, entry.start, omission});
+      note_key(*request, {version_.revision + 1, entry.start, omission}, state.delay_cycles.value);
     }
     if (entries_.size() == most_entries) drop_oldest(1);
     entries_.push_back(entry);
@@ -65,7 +65,11 @@ void RevisionLog::extend(const SetpointState& state, const Requests& requests) {
 }
 
 // A bare stop may be made without a claim, so it counts as no use of a key.
-void RevisionLog::note_key(const Request& request, AssignedRevision assigned) {
+//
+// A use is dated by its decision. With deputies its start is still to come, and a use from the
+// future is taken for one from before the cycles went back.
+void RevisionLog::note_key(const Request& request, AssignedRevision assigned,
+                           std::int64_t delay_cycles) {
   if (!request.key) return;
   const Change& change = request.change;
   if (is_stop(change)) {
@@ -79,7 +83,7 @@ void RevisionLog::note_key(const Request& request, AssignedRevision assigned) {
     keys_.stops.push_back(stop);
     if (is_bare_stop(change)) return;
   }
-  note_use(KeyUse::of(*request.key, assigned.start));
+  note_use(KeyUse::of(*request.key, assigned.start - delay_cycles));
 }
 
 void RevisionLog::note_use(const KeyUse& use) { keys_.last_use = keys_.last_use.merged_with(use); }

@@ -28,7 +28,7 @@ class RevisionLog {
 
   // `requests` are the inputs of the step that made this decided state, if they are at hand.
   void extend(const SetpointState& state, const Requests& requests);
-  void note_key(const Request& request, AssignedRevision assigned);
+  void note_key(const Request& request, AssignedRevision assigned, std::int64_t delay_cycles = 0);
   void note_use(const KeyUse& use);
   void on_new_generation(HistoryPoint own, const SetpointState& decided);
   void start_over(const SetpointState& state);
