@@ -22,7 +22,17 @@ what the simulator does not charge for: the gateway's thread, and the disk.
 
 ## Each change by itself
 
-FIGURES
+The drills have 14 farm-wide orders in 1.4 s at 2,000 turbines, on a machine that others kept busy with compilers. There a gateway waited longer for a core than it ran, so trust only the counts.
+
+| Change | Before | After |
+|---|---|---|
+| No batches of 32, and a fixed start (drill) | 8,674 of 28,268 saved | 22,768 |
+| The block log and no turns, with the above (drill, all of the machine's disk writes) | 90,000 writes | 37,000 |
+| Waiting for credit (simulated: 1,000 orders a second to one group, with syncs of 200 ms) | 45 refused, in effect in 383 ms | none, 22 ms |
+| Waiting for credit (simulated: SEED-9) | 230 unknown, in effect in 336 ms | 25, 21 ms |
+| A budget for answers (likewise) | 25 unknown | none |
+
+The other changes were not measured alone.
 
 ## One state machine
 
