@@ -3,6 +3,7 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "core/schedule/link_budget.hpp"
@@ -41,7 +42,10 @@ LinkKey key_between(Instance a, Instance b, const Schedule& schedule, const Site
   return key;
 }
 
-auto ends_of(const LinkKeys& link) { return std::pair{link.self, link.peer}; }
+constexpr auto ends_of = [](const LinkKeys& link) { return std::pair{link.self, link.peer}; };
+
+// Finding a host's controllers takes a pass over all units, so the answers are kept.
+using ControllersByHost = std::map<HostId, std::vector<NodeId>>;
 
 // A group's four nodes have links to each other. Gateways and spare monitors have links to every
 // controller, and between the two kinds.
@@ -71,9 +75,12 @@ std::vector<NodeId> linked_nodes(NodeId node, const Schedule& schedule) {
 // A spare runs the controllers of one dead host, and those read each other's clocks.
 // Otherwise a small array that has lost two hosts would have no link left between its groups. They
 // form a de Bruijn graph, in which each has at most four peers and is a few links from every other.
-std::set<NodeId> distant_peers_on_spare(NodeId self, const Schedule& schedule) {
+std::set<NodeId> distant_peers_on_spare(NodeId self, const Schedule& schedule,
+                                        ControllersByHost& known) {
   static_assert(limits::distant_peers >= 4);
-  const std::vector<NodeId> all = schedule.controllers_on(schedule.planned(self).host);
+  const HostId host = schedule.planned(self).host;
+  std::vector<NodeId>& all = known[host];
+  if (all.empty()) all = schedule.controllers_on(host);
   const auto own = static_cast<std::size_t>(std::ranges::find(all, self) - all.begin());
   std::set<NodeId> peers;
   for (const std::size_t other : {2 * own, 2 * own + 1, own / 2, (own + all.size()) / 2}) {
@@ -88,6 +95,29 @@ Group group_between(NodeId self, NodeId peer, const Schedule& schedule) {
   if (!self.is_in_unit()) return peer.is_in_unit() ? schedule.units[peer.unit].group : Group{};
   const Group& own = schedule.units[self.unit].group;
   return peer.is_in_unit() && peer.unit != own.first ? Group{own.first, 0} : own;
+}
+
+// Distant clocks are read only between planned instances, and between the instances on one spare.
+std::vector<Instance> find_partners(Instance self, const Schedule& schedule,
+                                    ControllersByHost& known) {
+  self = schedule.node_of(self);
+  std::vector<Instance> partners;
+  for (const NodeId node : linked_nodes(self.node, schedule)) {
+    const auto instances = schedule.instances_of(node);
+    partners.insert(partners.end(), instances.begin(), instances.end());
+  }
+  if (!self.node.is_replica()) return partners;
+  if (schedule.is_spare(self.host)) {
+    for (const NodeId distant : distant_peers_on_spare(self.node, schedule, known)) {
+      partners.push_back({distant, self.host});
+    }
+  }
+  if (self != schedule.planned(self.node)) return partners;
+  for (const NodeId distant :
+       schedule.units[self.node.unit].replicas[self.node.index].distant_peers) {
+    partners.push_back(schedule.planned(distant));
+  }
+  return partners;
 }
 
 }  // namespace
@@ -109,26 +139,9 @@ const LinkKeys* Keyring::find(Instance self, Instance peer) const {
   return found != links.end() && ends_of(*found) == std::pair{self, peer} ? &*found : nullptr;
 }
 
-// Distant clocks are read only between planned instances, and between the instances on one spare.
 std::vector<Instance> partners_of(Instance self, const Schedule& schedule) {
-  self = schedule.node_of(self);
-  std::vector<Instance> partners;
-  for (const NodeId node : linked_nodes(self.node, schedule)) {
-    const auto instances = schedule.instances_of(node);
-    partners.insert(partners.end(), instances.begin(), instances.end());
-  }
-  if (!self.node.is_replica()) return partners;
-  if (schedule.is_spare(self.host)) {
-    for (const NodeId distant : distant_peers_on_spare(self.node, schedule)) {
-      partners.push_back({distant, self.host});
-    }
-  }
-  if (self != schedule.planned(self.node)) return partners;
-  for (const NodeId distant :
-       schedule.units[self.node.unit].replicas[self.node.index].distant_peers) {
-    partners.push_back(schedule.planned(distant));
-  }
-  return partners;
+  ControllersByHost known;
+  return find_partners(self, schedule, known);
 }
 
 Keyring keyring_of(std::span<const Instance> instances, const Schedule& schedule,
@@ -136,15 +149,17 @@ Keyring keyring_of(std::span<const Instance> instances, const Schedule& schedule
   Keyring keyring;
   std::set<Instance> nodes;
   for (const Instance part : instances) nodes.insert(schedule.node_of(part));
+  ControllersByHost known;
   for (const Instance self : nodes) {
-    for (const Instance partner : partners_of(self, schedule)) {
+    std::vector<Instance> partners = find_partners(self, schedule, known);
+    std::ranges::sort(partners);
+    for (const Instance partner : partners) {
       LinkKeys link{self, partner, key_between(self, partner, schedule, site_key)};
       if (alternate_site_key)
         link.alternate_key = key_between(self, partner, schedule, *alternate_site_key);
       keyring.links.push_back(link);
     }
   }
-  std::ranges::sort(keyring.links, {}, ends_of);
   return keyring;
 }
 
