@@ -1,6 +1,7 @@
 #include "lab/check/evidence.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <cstdlib>
 #include <tuple>
@@ -62,6 +63,16 @@ namespace fs = std::filesystem;
 constexpr std::size_t most_bundles = 512;          // each is an open file during the partition
 constexpr std::size_t most_bundles_in_memory = 8;  // a smaller run is not partitioned
 
+// A long run's bundles are larger than usual, since each has at least one turbine and their number
+// is limited. Those that are read together may take an eighth of the machine's memory.
+std::size_t bundles_that_fit(std::uint64_t bytes_on_disk) {
+  constexpr std::uint64_t growth_in_memory = 16;
+  const auto memory =
+      static_cast<std::uint64_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
+  return std::clamp<std::size_t>(memory / 8 / growth_in_memory / (bytes_on_disk + 1), 1,
+                                 reading_threads());
+}
+
 fs::path make_scratch_folder(const fs::path& run) {
   std::string name = run / "sorting-XXXXXX";
   if (::mkdtemp(name.data()) == nullptr) throw unwritable(run);
@@ -112,12 +123,15 @@ EvidenceReader::EvidenceReader(const fs::path& run, TurbineId turbines, std::uin
                                const Progress& progress)
     : EvidenceReader() {
   progress_ = progress.stage("reading the records");
-  const std::size_t bundles = std::min(bytes_on_record(run) / bundle_bytes, most_bundles);
+  const std::uint64_t bytes = bytes_on_record(run);
+  const std::size_t bundles = std::min(bytes / bundle_bytes, most_bundles);
   if (bundles <= most_bundles_in_memory) {
     loaded_ = load_evidence(run, progress_);
     return;
   }
   turbines_per_bundle_ = (turbines + bundles - 1) / bundles;
+  bundles_at_once_ =
+      bundles_that_fit(bytes / std::max<TurbineId>(turbines, 1) * turbines_per_bundle_);
   bundles_ = make_scratch_folder(run);
   partition(run, turbines);
 }

@@ -69,8 +69,8 @@ struct Evidence {
 // From the record files in a run's folder. Throws InputError.
 Evidence load_evidence(const std::filesystem::path& run, const Progress& progress = {});
 
-// A bundle's size on disk. In memory it takes about ten times as much.
-inline constexpr std::uint64_t usual_bundle_bytes = std::uint64_t{32} << 20U;
+// A bundle's size on disk. In memory it takes about sixteen times as much.
+inline constexpr std::uint64_t usual_bundle_bytes = std::uint64_t{8} << 20U;
 
 // Hands out a run's evidence a few units at a time. An hour of 400 turbines would take 66 GiB of
 // memory. But the rules judge each unit separately, so a long run's records are first partitioned
@@ -106,6 +106,7 @@ class EvidenceReader {
   Evidence loaded_;
   const Evidence* evidence_ = &loaded_;
   std::size_t turbines_per_bundle_ = 32;
+  std::size_t bundles_at_once_ = reading_threads();
   std::filesystem::path bundles_;  // empty if all is in memory
 };
 
@@ -125,7 +126,7 @@ void EvidenceReader::read(TurbineId turbines, const Make& make, const Take& take
   std::deque<std::future<decltype(make_bundle(0))>> making;
   std::size_t begun = 0;
   for (TurbineId taken = 0; taken < turbines; making.pop_front()) {
-    for (; begun < turbines && making.size() < reading_threads(); begun += turbines_per_bundle_) {
+    for (; begun < turbines && making.size() < bundles_at_once_; begun += turbines_per_bundle_) {
       making.push_back(std::async(policy, make_bundle, begun));
     }
     for (auto& made : making.front().get()) take(taken++, std::move(made));

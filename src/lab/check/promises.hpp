@@ -82,7 +82,7 @@ class ReplicaFlag {
 
  private:
   [[nodiscard]] bool held_with(const HeldState& state) const {
-    const auto [step, next] = state;
+    const auto [step, next, vote] = state;
     if (held_at(*step)) return true;
     const Switches& switches = switches_of(step->index, step->host);
     for (auto each = std::ranges::upper_bound(switches, step->order, {}, &Switch::order);

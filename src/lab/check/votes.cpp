@@ -7,8 +7,6 @@
 namespace tidal::lab {
 namespace {
 
-CastVote vote_for(const HeldState& held) { return {held.step->cycle, held.step->index}; }
-
 // Only the other two may obey a successor.
 bool is_of_agreed_leader(const CommandRecord& command, const Stepped& step) {
   const ReplicaIndex leader = owner_of(step.epoch);
@@ -36,7 +34,7 @@ void Votes::find_held_states() {
       from_checkpoints_.push_back(&step);
   }
   for (const auto& [writer, step] : latest) held_.push_back({step});
-  std::ranges::stable_sort(held_, {}, vote_for);
+  std::ranges::stable_sort(held_, {}, &HeldState::vote);
 }
 
 void Votes::find_cast_votes() {
@@ -57,8 +55,9 @@ void Votes::find_cast_votes() {
 }
 
 std::span<const HeldState> Votes::behind(CastVote vote) const {
-  return {std::ranges::lower_bound(held_, vote, {}, vote_for),
-          std::ranges::upper_bound(held_, vote, {}, vote_for)};
+  const auto first = std::ranges::lower_bound(held_, vote, {}, &HeldState::vote);
+  return {first, std::find_if(first, held_.end(),
+                              [&](const HeldState& held) { return held.vote != vote; })};
 }
 
 bool Votes::has_computed(ReplicaIndex index, const CommandRecord& command) const {

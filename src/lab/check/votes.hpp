@@ -8,18 +8,19 @@
 
 namespace tidal::lab {
 
-// A replica does not record its votes. It votes for the state that it holds as a wake ends, so it
-// can have voted for a wake's last step in that wake, or in any other before it stepped again.
-struct HeldState {
-  const Recorded<Stepped>* step = nullptr;
-  const Recorded<Stepped>* next = nullptr;  // by the same writer, if any
-};
-
 struct CastVote {
   Cycle cycle;
   ReplicaIndex index = 0;
 
   friend auto operator<=>(const CastVote&, const CastVote&) = default;
+};
+
+// A replica does not record its votes. It votes for the state that it holds as a wake ends, so it
+// can have voted for a wake's last step in that wake, or in any other before it stepped again.
+struct HeldState {
+  const Recorded<Stepped>* step = nullptr;
+  const Recorded<Stepped>* next = nullptr;  // by the same writer, if any
+  CastVote vote{step->cycle, step->index};  // a copy, so that a search need not visit the steps
 };
 
 // Cycles that are not on record get the benefit of the doubt.
