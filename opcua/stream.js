@@ -15,7 +15,9 @@ const comparison_period_ms = 1000;
 async function* newestEvents(response) {
   let unfinished = "";
   for await (const text of response.setEncoding("utf8")) {
-    const lines = (unfinished + text).split("\n");
+    // A large farm's frame comes in many parts, and only the new part is searched.
+    const lines = text.split("\n");
+    lines[0] = unfinished + lines[0];
     unfinished = lines.pop();
     const last = lines.findLast((line) => line.startsWith("data:"));
     if (last) yield last.slice("data:".length);

@@ -50,14 +50,24 @@ const ifHeard = (read) => (frame, turbine) =>
 const ifMeasured = (read) => (frame, turbine) =>
   frame.turbines.condition[turbine] === "silent" ? null : ifHeard(read)(frame, turbine);
 
+const indexes = new WeakMap(); // by the list of a frame
+
+/** Each turbine asks each list, and a whole farm may be in it. */
+function entryIn(list, turbine) {
+  if (!indexes.has(list)) {
+    indexes.set(list, new Map(list.map((entry) => [entry.turbine ?? entry, entry])));
+  }
+  return indexes.get(list).get(turbine);
+}
+
+const isIn = (list, turbine) => !!list && entryIn(list, turbine) !== undefined;
+
 /** One replica that is cut off may miss a lock, and so may a unit that has just cold-started. */
 function isLocked(frame, turbine) {
   if (frame.turbines.run[turbine] === null) return null;
-  if (frame.locked?.includes(turbine)) return true;
-  return !frame.locked || frame.awaiting_locks?.includes(turbine) ? null : false;
+  if (isIn(frame.locked, turbine)) return true;
+  return !frame.locked || isIn(frame.awaiting_locks, turbine) ? null : false;
 }
-
-const stopOf = (frame, turbine) => frame.stops.find((stop) => stop.turbine === turbine);
 
 const setpoint = (name) => ({
   read: column(name),
@@ -104,7 +114,7 @@ export const turbineTags = {
   StopCause: {
     type: String,
     about: "Why it needs a restart, or `none`",
-    read: ifMeasured((frame, turbine) => stopOf(frame, turbine)?.cause ?? "none"),
+    read: ifMeasured((frame, turbine) => entryIn(frame.stops, turbine)?.cause ?? "none"),
   },
   Locked: {
     type: Boolean,

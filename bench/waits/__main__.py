@@ -36,17 +36,18 @@ def parse_flags() -> argparse.Namespace:
     )
     add = parser.add_argument
     add("--programs", type=Path, default=ROOT / "build", help="the folder of `tidal`")
-    add("--turbines", type=int, default=24, help="in stations of 50, on six hosts")
+    add("--turbines", type=int, default=24, help="in groups of 50, on three hosts")
     add("--cycle-ms", type=int, default=10, help="a longer one fits more turbines on a machine")
     add("--orders", type=int, default=200_000, help="in the audit trail")
+    add("--history", type=float, default=1.0, help="the share of a full one: 0.6 GB a thousand")
     return parser.parse_args()
 
 
 def config_text(turbines: int, cycle_ms: int) -> str:
     network = f"127.{random.randrange(200, 255)}"
-    text = f"turbines = {turbines}\nturbines_per_station = 50\n"
+    text = f"turbines = {turbines}\nturbines_per_station = 50\nturbines_per_controller = 50\n"
     text += f"[timing]\ncycle_us = {1_000 * cycle_ms}\nride_through_ms = 1000\n"
-    for host in range(1, 7):
+    for host in range(1, 4):
         text += f'[[host]]\naddress = "{network}.1.{host}"\nfirst_port = 20000\n'
     text += f'[[plant]]\naddress = "{network}.9.1"\nfirst_port = 22000\n'
     for address in f"{network}.8.1", f"{network}.8.2":
@@ -140,15 +141,16 @@ class Farm:
             list(pool.map(give, range(self.turbines)))
 
 
-def fill_stores(farm: Farm, orders: int) -> None:
+def fill_stores(farm: Farm, orders: int, history_share: float) -> None:
     with farm.running("start-up, empty"):
         for segment in stores.trail_segments(farm.turbines, orders):
             farm.insist("ledgers/audit", segment)
         copied = f'[{segment["life"]},{segment["through"]}]'.encode()
         wait_for("the trail's copy", lambda: copied in farm.call("ledgers/audit?everywhere=1"))
     first, second = farm.run / "data/gateway-0", farm.run / "data/gateway-1"
-    for name, fill in ("history.db", stores.fill_history), ("energy.db", stores.fill_energy):
-        fill(first / name, farm.turbines)
+    stores.fill_history(first / "history.db", farm.turbines, history_share)
+    stores.fill_energy(first / "energy.db", farm.turbines)
+    for name in "history.db", "energy.db":
         for stale in second.glob(f"{name}*"):
             stale.unlink()
         shutil.copy(first / name, second)
@@ -205,7 +207,7 @@ def main() -> None:
     subprocess.check_output(["npm", "--prefix", ROOT / "console", "run", "compile"])
     with tempfile.TemporaryDirectory(prefix="tidal-bench-") as folder:
         farm = Farm(flags, Path(folder))
-        fill_stores(farm, flags.orders)
+        fill_stores(farm, flags.orders, flags.history)
         with farm.running("start-up, full"):
             began = time.monotonic()
             for path in "history", "report", "audit":

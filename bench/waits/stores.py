@@ -30,13 +30,13 @@ def skewed(turbines: int, count: int) -> list[int]:
     return random.choices(range(turbines), weights, k=count)
 
 
-def fill_history(file: Path, turbines: int) -> None:
+def fill_history(file: Path, turbines: int, share: float) -> None:
     values = [random.uniform(0, 500_000) for _ in range(SERIES_PER_ROW * QUANTITIES)]
     means, now_s = struct.pack(f"{len(values)}f", *values), int(time.time())
     trends = (
         (step, (now_s // step - back) * step, first, means)
         for step, kept in TREND_TIERS.items()
-        for back in range(kept, 0, -1)
+        for back in range(int(kept * share), 0, -1)
         for first in range(0, turbines + 1, SERIES_PER_ROW)
     )
     spacing_ms = 1_000 * DAY_S // EVENTS_KEPT
@@ -62,7 +62,7 @@ def fill_energy(file: Path, turbines: int) -> None:
     with opened(file) as database:
         database.executemany(
             "INSERT OR IGNORE INTO totals VALUES (?1, ?2, ?3, ?4 * ?1, 0, 1000 * ?1, 1000 * ?1,"
-            " 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0)",
+            " 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0)",
             rows,
         )
 

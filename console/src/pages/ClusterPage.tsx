@@ -34,7 +34,7 @@ export function ClusterPage({ host }: { host: number }) {
           label="Hosts"
           class="hosts"
           cells={hosts.map(hostCell)}
-          columns={10}
+          columns={hosts.some((one) => one.replicas >= 100) ? 7 : 10}
           selected={new Set(hosts[host] ? [host] : [])}
           onSelect={([chosen = host]) => go("cluster", chosen)}
         />
@@ -341,14 +341,30 @@ function rowsOf(slots: Schedule["slots"]) {
   return rows.sort((a, b) => senders.indexOf(a.sender) - senders.indexOf(b.sender));
 }
 
+const most_units_listed = 10;
+
+function Units({ units }: Pick<Schedule, "units">) {
+  const unlisted = units.length - most_units_listed;
+  return (
+    <span class="units">
+      {units.slice(0, most_units_listed).map(({ turbine }) => (
+        <a href={linkTo("turbine", turbine)}>{turbineName(turbine)}</a>
+      ))}
+      {unlisted > 0 && `+${number(unlisted)}`}
+    </span>
+  );
+}
+
 /** Who sends what in each slot of a cycle, and when each unit's cycle begins. */
 function SchedulePanel({ schedule, host }: { schedule: Schedule; host: Host }) {
   const { cycle_us, slot_us, units } = schedule;
   const starts_us = upTo(Math.round(cycle_us / slot_us)).map((slot) => slot * slot_us);
   const column = (at_us: number) => 2 + Math.floor(at_us / slot_us);
   const rows = rowsOf(schedule.slots);
-  const beginning = (at_us: number) =>
-    units.filter((unit) => column(unit.phase_us) === column(at_us));
+  const byColumn: Schedule["units"][] = [];
+  for (const unit of units) (byColumn[column(unit.phase_us)] ??= []).push(unit);
+  const beginning = (at_us: number) => byColumn[column(at_us)] ?? [];
+  const own = new Set(host.turbines);
   return (
     <Panel title="Schedule" class="schedule" tools={`One cycle of ${number(cycle_us, 0, 1000)} ms`}>
       <div class="slots" style={{ "--slots": starts_us.length }}>
@@ -381,13 +397,7 @@ function SchedulePanel({ schedule, host }: { schedule: Schedule; host: Host }) {
         <div>
           <h3>Those on host {hostName(host.host)}</h3>
           {starts_us.map((at_us) => (
-            <span class="units">
-              {beginning(at_us)
-                .filter((unit) => host.turbines.includes(unit.turbine))
-                .map(({ turbine }) => (
-                  <a href={linkTo("turbine", turbine)}>{turbineName(turbine)}</a>
-                ))}
-            </span>
+            <Units units={beginning(at_us).filter((unit) => own.has(unit.turbine))} />
           ))}
         </div>
       </div>

@@ -19,7 +19,8 @@ function scopesOffered(): Map<string, (id: number) => boolean> {
   const scopes = new Map([["All turbines", isInService]]);
   const selected = [...selection.value].sort((a, b) => a - b);
   for (const ids of [selected, openTurbine.value === undefined ? [] : [openTurbine.value]]) {
-    if (ids.length > 0) scopes.set(turbinesInBrief(ids), (id) => ids.includes(id));
+    const chosen = new Set(ids);
+    if (ids.length > 0) scopes.set(turbinesInBrief(ids), (id) => chosen.has(id));
   }
   return scopes;
 }
@@ -119,7 +120,8 @@ function Laws({ chosen }: { chosen: readonly number[] }) {
     </span>
   );
   function action(law: Law) {
-    const others = chosen.filter((id) => !law.running.includes(id));
+    const running = new Set(law.running);
+    const others = chosen.filter((id) => !running.has(id));
     return (
       may("engineer") && (
         <button disabled={others.length === 0} onClick={() => confirmSwitch(law, others)}>

@@ -1,5 +1,7 @@
 // Rows of any kind, and for each column a function that fills its cells.
 import type { ComponentChildren } from "preact";
+import { useState } from "preact/hooks";
+import { number } from "../format";
 
 export type Column<Row> = [
   heading: string,
@@ -16,7 +18,11 @@ interface Props<Row> {
   keyOf?: (row: Row) => string;
 }
 
+/** A row for each turbine of a large farm would keep the page too busy to take a stop. */
+const rows_at_once = 500;
+
 export function Table<Row>({ label, rows, columns, empty, keyOf }: Props<Row>) {
+  const [shown, setShown] = useState(rows_at_once);
   return (
     <div class="table">
       <table aria-label={label}>
@@ -30,7 +36,7 @@ export function Table<Row>({ label, rows, columns, empty, keyOf }: Props<Row>) {
           </tr>
         </thead>
         <tbody>
-          {rows?.map((row) => (
+          {rows?.slice(0, shown).map((row) => (
             <tr key={keyOf?.(row)}>
               {columns.map(([heading, cell, kind]) => (
                 <td class={kind} data-heading={heading}>
@@ -41,6 +47,12 @@ export function Table<Row>({ label, rows, columns, empty, keyOf }: Props<Row>) {
           ))}
         </tbody>
       </table>
+      {rows && rows.length > shown && (
+        <p class="empty">
+          {number(shown)} of {number(rows.length)}{" "}
+          <button onClick={() => setShown(shown + rows_at_once)}>Show more</button>
+        </p>
+      )}
       {rows?.length === 0 && <p class="empty">{empty}</p>}
     </div>
   );
