@@ -122,6 +122,7 @@ TEST_F(ACallsDeadline, IsTestedForEveryRouteThatCouldUndoALaterChange) {
                                "POST alarms/{alarm}/acknowledge",
                                "POST alarms/{alarm}/shelve",
                                "POST logbook",
+                               "POST recordings",
                                "POST webhook/test",
                                "POST demo/faults"};
   for (const ChangingCall& each : changing_calls) listed.insert(each.method + ' ' + each.route);
@@ -254,8 +255,8 @@ TEST_F(ACallsDeadline, EndsADrainOrAnUndrainWhoseSenderHasLeft) {
   }
 }
 
-// The open bug LISTED-34. A client that has timed out asks again, so this work feeds an overload.
-TEST_F(ACallsDeadline, DISABLED_SparesTheWorkOfAReadWhoseClientHasLeft) {
+// LISTED-34. A client that has timed out asks again, so this work feeds an overload.
+TEST_F(ACallsDeadline, SparesTheWorkOfAReadWhoseClientHasLeft) {
   *has_left = true;
   const auto answer = ask(0, request_for({"GET", "status"}));
   pass(1s);

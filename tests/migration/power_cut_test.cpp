@@ -8,7 +8,7 @@
 
 #include <set>
 
-#include "gateway/locks/witness_file.hpp"
+#include "gateway/locks/witness_keeper.hpp"
 #include "gateway/store/database.hpp"
 #include "migration/folders/migrate.hpp"
 #include "migration/old_data.hpp"
@@ -157,7 +157,7 @@ Files meaning_of(const Files& files, const char* name, bool migrates) {
   std::erase_if(meaning, [](const auto& one) { return one.first.extension() == ".db-wal"; });
   for (auto& [file, bytes] : meaning) {
     if (file.extension() == ".db") bytes = dump_of(data / name / file);
-    if (file == "witness-0" && !has_old_stores(data.path())) {
+    if ((file == "witness" || file == "witness-0") && !has_old_stores(data.path())) {
       std::vector<std::byte> entries;
       os::pack(gateway::WitnessFile{data / name}.load(), entries);
       bytes.assign(reinterpret_cast<const char*>(entries.data()), entries.size());

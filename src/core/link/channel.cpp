@@ -113,6 +113,12 @@ LinkRoom Channel::room(LocalTime now) const {
   return congestion_.share(now) < 1 ? LinkRoom::congested : LinkRoom::budgeted;
 }
 
+bool Channel::has_credit(LocalTime now) const {
+  LinkCredit credit = credit_;
+  credit.refill(now, congestion_.share(now));
+  return credit.allows(RowClass::order);
+}
+
 void Channel::post(RowQueue& queue, const QueuedRow& row) {
   const RowClass row_class = row.traits.row_class;
   has_urgent_backlog_ |= row.traits.is_urgent;
@@ -219,6 +225,9 @@ std::optional<FilledFrame> Channel::next_bulk(const Sending& sending, PayloadRoo
   if (credit_.allows(RowClass::transfer))
     frame = fill(RowClass::transfer, RowClass::report, sending, room);
   if (frame) ++transfer_frames_;
+  // `pace_backlogs` counts a round's frames, so none but backlogs may be among them.
+  if (!frame && !(is_from_station_ && transfer_frames_ > 0) && credit_.allows(RowClass::recording))
+    frame = fill(RowClass::recording, RowClass::recording, sending, room);
   if (!frame) end_turns(sending);
   return frame;
 }
@@ -279,7 +288,7 @@ void Channel::end_turns(const Sending& sending) {
     turn_ = waiting != turn_ ? waiting : static_cast<TurbineId>(turn_ + 1);
     turn_rounds_ = 0;
   }
-  for (const RowClass each : {RowClass::search, RowClass::transfer, RowClass::report})
+  for (RowClass each = RowClass::search; each <= RowClass::recording; each = after(each))
     drop(each, sending);
   has_begun_turns_ = has_urgent_backlog_ = false;
   rush_frames_ = 0;
