@@ -4,7 +4,7 @@
 
 #include "apps/cli/status_pages.hpp"
 #include "client/backup_history.hpp"
-#include "gateway/locks/witness_file.hpp"
+#include "gateway/locks/witness_keeper.hpp"
 #include "gateway/locks_fixture.hpp"
 #include "gateway/modbus/device.hpp"
 #include "gateway/orders/json.hpp"
@@ -212,7 +212,7 @@ TEST_F(MaintenanceLocks, AreSentAtOnceAndAnsweredOnceTheyAreWitnessedOnDisk) {
   ASSERT_EQ(requests(0, 1).size(), 1);
   machines[1].is_paused = false;
   ASSERT_TRUE(decide_until([&] { return answer->status == 200; }));
-  EXPECT_TRUE(WitnessFile{folder(0)}.load().at(1).values.locks.holds(lock_id_of("olga")));
+  EXPECT_TRUE(WitnessFile{folder(0)}.load().at(1).entry.values.locks.holds(lock_id_of("olga")));
 }
 
 TEST_F(MaintenanceLocks, OfAllDoNotSucceedWithoutATurbineThatWasAddedMeanwhile) {
