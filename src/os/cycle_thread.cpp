@@ -13,6 +13,7 @@ namespace tidal::os {
 namespace {
 
 constexpr int overrun_signal = SIGVTALRM;
+constexpr int signals_to_leave_real_time = 8;
 constexpr int moderate_wakes_to_forgive = 10;
 
 // What the thread shares with its signal handler, and with `hold_core`.
@@ -29,6 +30,8 @@ void demote_if_overrunning(int /*signal*/) {
   if (++placement.signals_in_wake < 2) return;
   const int error = errno;
   if (priority_of(0) > overrunning_priority) raise_to_real_time(overrunning_priority);
+  // Even at the lowest priority, it would use up the kernel's allowance for real-time threads.
+  if (placement.signals_in_wake >= signals_to_leave_real_time) leave_real_time();
   errno = error;
 }
 

@@ -5,7 +5,8 @@
 // timer interrupt with its neighbours. See journal/direct-sockets.md.
 //
 // A timer on the thread's own CPU time finds a wake that does not end. The thread then drops below
-// all others, until ten wakes in a row have been moderate. That needs no supervisor.
+// all others, until ten wakes in a row have been moderate. If the wake still goes on, it becomes an
+// ordinary thread. That needs no supervisor.
 #pragma once
 
 #include <ctime>

@@ -48,6 +48,14 @@ TEST_F(ACycleThread, IsOrdinaryOnlyWhileItIsShed) {
   });
 }
 
+TEST_F(ACycleThread, ThatGoesOnSpinningBecomesOrdinary) {
+  run(5ms, [](CycleThread& /*thread*/) {
+    for (const TrueTime limit = true_now() + 10s; priority_of(0) > 0 && true_now() < limit;) {
+    }
+    EXPECT_EQ(priority_of(0), 0);
+  });
+}
+
 TEST_F(ACycleThread, ThatSpinsDropsBelowAllOthersUntilItHasBeenModerateForAWhile) {
   run(5ms, [](CycleThread& thread) {
     for (const int priority : {joiner_priority, controller_priority}) {

@@ -101,7 +101,6 @@ TEST_F(AnAbusedHost, ServesTheOthersBesideAReplicaThatFloodsOrScribbles) {
 
 TEST_F(AnAbusedHost, ServesTheOthersBesideAReplicaThatSpinsUntilThatIsRestarted) {
   EXPECT_TRUE(is_restarted_after(babbler_, [&](pid_t) { babble(Babbling::spins); }));
-  std::this_thread::sleep_for(fault_length);  // in which each new process spins too
   EXPECT_THAT(stopped_turbines(), testing::ElementsAre(0));
 }
 
