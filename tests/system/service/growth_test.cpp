@@ -311,7 +311,7 @@ TEST_F(SiteGrowth, StopsAtAMachineThatIsDownAndGoesOnOnceItIsUp) {
   EXPECT_THAT(tidal(grow), HasSubstr("5 turbines on 5 hosts"));
   give_each_turbine_a_limit_of_its_own(4, 5);
   expect_in_service({0, 1, 2, 3, 4});
-  EXPECT_TRUE(eventually([&] { return machines_.at(address_of(4)).children().size() == 3 + 1; }));
+  EXPECT_TRUE(eventually([&] { return machines_.at(address_of(4)).children().size() == 3; }));
 }
 
 TEST_F(SiteGrowth, ATurbineStaysLockedBetweenTwoRunsOfItsRetirement) {
