@@ -79,6 +79,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [cpu](cpu.md): where the controllers' CPU goes, what lowered it, and how many turbines a machine carries
 - [gateway-cost](gateway-cost.md): where the gateways' CPU goes, and a farm's curtailment in half the time
 - [waits](waits.md): what users wait for, and what grew faster than its work
+- [reading-a-large-farm](reading-a-large-farm.md): the gateways at 4,000 turbines, what left their loop, the console in sheets, and the checker's memory
 - [names-and-layout](names-and-layout.md): the literature's words, a replica in roles, and proof that nothing changed
 - [initialized-disks](initialized-disks.md): no service starts on a folder that nobody initialized
 - [witness-handover](witness-handover.md): an empty gateway starts as a copy of another

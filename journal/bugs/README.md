@@ -4,9 +4,9 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-48 are open. Of those, 4 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+51 are open. Of those, 7 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
-## Open: tried, and not fixed in full (41)
+## Open: tried, and not fixed in full (42)
 
 **Starting, moving and maintaining**
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3, LISTED-38](noise-3.md))
@@ -43,6 +43,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - Orders that are saved after a start was forced during a move can be lost ([LISTED-7](listed-7.md))
 - On a link that is half used, 25 lost datagrams latch every turbine ([PRESS-1](press-1.md))
 - A host that catches up fills a station's link, and latches all its turbines ([PRESS-2](press-2.md))
+- Gateways are not shown to keep up with 10,000 turbines at a 10 ms cycle ([READ-1](read-1.md), no test yet)
 - With 400 turbines under ROSCO, one 32-core machine breaks P4 and P7 ([ROSCO-1, LISTED-39](rosco-1.md))
 - Short stalls of the machine grow into safe stops ([SCALE-2](scale-2.md))
 - Near capacity, pauses of 50 ms latch turbines ([SCALE-3](scale-3.md))
@@ -53,12 +54,14 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - 400 turbines under ROSCO, which 3bddfc9d nearly carried, now stop without any fault ([TOLL-1](toll-1.md))
 - Five promises are weaker than in 793f886a, and are neither restored nor accepted ([WEAKER-1](weaker-1.md))
 
-## Open: not reached (7)
+## Open: not reached (9)
 
 **Found since the audit**
 - After forced starts, a unit can stay blocked as `disks_disagree` ([LISTED-27](listed-27.md))
 - Hosts that lose each other stop turbines that all still reach ([LISTED-42](listed-42.md))
 - After three steps of a rotation without a reload, the manual's remedy fails ([QUAY-5](quay-5.md))
+- The console's picture of the schedule is illegible with a long cycle ([READ-2](read-2.md), no test yet)
+- The OPC UA bridge's test of trusted certificates failed once ([READ-3](read-3.md), no test yet)
 - A controller's account of its replicas and their saves is under no checksum ([SHOAL-8](shoal-8.md), no test yet)
 - The judges check only part of an automatic restart, and trust a turbine's word on a proof test ([SHOAL-9](shoal-9.md), no test yet)
 - After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
