@@ -88,12 +88,11 @@ TEST(AStationsLink, ThatIsAQuarterUsedCostsNoCycleWhenAHostCatchesUp) {
   expect_every_cycle_served(host_catching_up(50));
 }
 
-// The open bugs PRESS-1 and PRESS-2.
-TEST(AStationsLink, DISABLED_CarriesGroupsOfOneThroughABriefLoss) {
+TEST(AStationsLink, CarriesGroupsOfOneThroughABriefLoss) {
   expect_every_cycle_served(brief_loss(1));
 }
 
-TEST(AStationsLink, DISABLED_CarriesGroupsOfOneWhileAHostCatchesUp) {
+TEST(AStationsLink, CarriesGroupsOfOneWhileAHostCatchesUp) {
   expect_every_cycle_served(host_catching_up(1));
 }
 

@@ -197,8 +197,9 @@ void Channel::charge(FilledFrame& frame, const Sending& sending) {
     if (is_copying_) congestion_.on_loss_despite_copies(sending.now);
   }
   const bool is_cyclic = traits.row_class == RowClass::cyclic;
+  // A simple device acknowledges nothing, and asks for copies by itself.
   const bool is_needed =
-      sending.lacks_a_seat || abs(sending.now - lost_at_) < cycles_to_remember_loss * cycle_;
+      sending.lacks_a_seat || !reads_differences_ || abs(sending.now - lost_at_) < cycles_to_remember_loss * cycle_;
   traits.twice = traits.twice && is_cyclic && is_needed && sending.peer.second_ip == 0 &&
                  congestion_.allows_copies(sending.now) && credit_.allows_copy(bytes);
   if (traits.twice) credit_.spend(bytes, RowClass::cyclic);

@@ -1,9 +1,11 @@
 // One link of a node: the rows that wait for it, and the rules by which they fill its frames.
 //
-// A group of one sends whole rows, in the order in which they were posted. A larger group sends
-// differences, and holds the link to its budget. It sends the classes of row_traits.hpp in their
+// It sends differences, and holds the link to its budget. It sends the classes of row_traits.hpp in their
 // order, and drops what has found no room when its wake ends. Each sender repeats such rows until
 // they have served, as it must anyway on a network that loses frames.
+//
+// A lone unit sends its peers and gateways less than a frame in each cycle. Those links have no
+// budget, and send whole rows in the order in which they were posted.
 #pragma once
 
 #include <array>
@@ -31,7 +33,7 @@ struct LinkReferences {
 struct Sending {
   RowQueue& queue;
   RowCounts& counts;
-  LinkReferences* references;  // null in a group of one
+  LinkReferences* references;  // null if the link sends whole rows
   const Peer& peer;
   std::uint64_t sequence;  // of that frame
   LocalTime now;
@@ -55,9 +57,9 @@ class Channel {
   void relink(const Peer& peer);
 
   [[nodiscard]] Instance peer() const { return peer_; }
-  // Whether the link is a group's, and so has references and a budget.
+  // Whether the link has references and a budget.
   [[nodiscard]] static bool is_shared(const Peer& peer) {
-    return peer.group.size > 1 && !peer.sends_rows_singly;
+    return (peer.group.size > 1 || peer.budget != LinkBudget{}) && !peer.sends_rows_singly;
   }
 
   // ---- What the peer's frames tell ----

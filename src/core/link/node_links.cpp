@@ -403,9 +403,12 @@ const RowCounts& NodeLinks::row_counts() const { return parts_->counts_; }
 
 void NodeLinks::add_regions(Regions& regions) {
   parts_->endpoint_.add_regions(regions);
-  // In a group of one, channels remember nothing from one wake to the next.
-  if (!parts_->references_.empty())
-    add_region(regions, parts_->channels_.front(), parts_->channels_.back());
+  // The other channels remember nothing from one wake to the next.
+  const auto has_budget = [](const Channel& channel) { return channel.references.has_value(); };
+  std::vector<Channel>& channels = parts_->channels_;
+  const auto first = std::ranges::find_if(channels, has_budget);
+  if (first != channels.end())
+    add_region(regions, *first, *std::ranges::find_if(channels.rbegin(), channels.rend(), has_budget));
 }
 
 void NodeLinks::flip_reference_bit(std::size_t bit) {

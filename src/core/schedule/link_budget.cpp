@@ -6,11 +6,13 @@ namespace tidal {
 namespace {
 
 // Measured sizes, with some slack; see journal/link-budgets.md.
-constexpr std::size_t frame_overhead_bytes = 120;  // a header, tags and an acknowledgement
+constexpr std::size_t frame_overhead_bytes = 120;  // a header, a tag and an acknowledgement
 constexpr std::size_t sample_row_bytes = 24;
 constexpr std::size_t vote_row_bytes = 20;
 constexpr std::size_t heartbeat_row_bytes = 4;
 constexpr std::size_t resent_entry_bytes = 30;
+// Many small groups share a station's link, so a whole frame of entries for each would be too much.
+constexpr std::size_t most_entries_per_cycle = 8;
 constexpr std::size_t order_bytes_per_cycle = 12;  // of one unit, during a farm-wide order
 constexpr std::size_t report_bytes_per_cycle = 16;
 constexpr std::size_t bytes_per_input = 6;  // a noisy one, with its share of a recording
@@ -21,9 +23,7 @@ constexpr std::size_t checkpoint_frames = 2;
 constexpr std::uint16_t request_frames = 10;
 constexpr std::uint16_t answer_frames = 4;
 
-// A group of one sends whole rows.
-constexpr std::size_t whole_sample_bytes = 380;
-constexpr std::size_t whole_vote_bytes = 320;
+// A lone unit sends its peers and gateways whole rows.
 constexpr std::size_t whole_heartbeat_bytes = 260;
 constexpr std::size_t whole_report_bytes = 800;
 
@@ -67,13 +67,16 @@ std::size_t outputs_sent(const ArrayConfig& config) {
 }  // namespace
 
 LinkBudget link_budget(const ArrayConfig& config, TurbineId units, NodeId from, NodeId to) {
-  if (units <= 1) return {};
+  if (units == 0 || (units == 1 && !from.is_turbine() && !to.is_turbine())) return {};
   const std::size_t inputs = inputs_sent(config) * bytes_per_input;
   const std::size_t outputs = outputs_sent(config) * bytes_per_output;
   if (from.is_turbine()) {
     // Samples that are a little longer than usual spill into another frame.
     const LinkBudget samples = rows_of(units * (sample_row_bytes + inputs)) + LinkBudget{0, 1};
-    return samples + samples + full_frames(frames_for(units * (resent_entry_bytes + inputs)));
+    const std::size_t entries = units * (resent_entry_bytes + inputs);
+    return samples + samples +
+           std::min(full_frames(frames_for(entries)), rows_of(most_entries_per_cycle * entries),
+                    [](LinkBudget one, LinkBudget other) { return one.bytes < other.bytes; });
   }
   if (to.is_turbine()) {
     const LinkBudget votes = rows_of(units * (vote_row_bytes + outputs));
@@ -98,8 +101,6 @@ LinkLoad load_to_allow(const ArrayConfig& config, TurbineId units, NodeId from, 
   if (units == 0) return frames(frame_overhead_bytes, 1.0 / limits::distant_period_cycles);
   const std::size_t inputs = inputs_sent(config) * bytes_per_input;
   const std::size_t outputs = outputs_sent(config) * bytes_per_output;
-  if (from.is_turbine()) return frames(whole_sample_bytes + inputs, 2);
-  if (to.is_turbine()) return frames(whole_vote_bytes + outputs, 2);
   if (from.is_replica() && to.is_replica()) return frames(whole_heartbeat_bytes, 1);
   return frames(whole_report_bytes + inputs + outputs, 1.0 / limits::report_period_cycles);
 }

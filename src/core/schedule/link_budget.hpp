@@ -2,7 +2,8 @@
 // it (core/link/link_credit.hpp), and the planner adds it up to the rate that each machine needs.
 // All sizes are of UDP payload, on each network.
 //
-// A group of one has no budget. Its unit's own quotas bound what it sends (core/base/limits.hpp).
+// A group of one has a budget only between its station and its controllers. On its other links, its
+// unit's own quotas bound what it sends (core/base/limits.hpp).
 #pragma once
 
 #include "core/base/group.hpp"
@@ -20,7 +21,7 @@ struct LinkLoad {
 };
 
 // What a machine must allow for that link in each cycle: its budget, or for a link without one, its
-// calm traffic with a copy of each sample and vote.
+// calm traffic.
 LinkLoad load_to_allow(const ArrayConfig& config, TurbineId units, NodeId from, NodeId to);
 
 }  // namespace tidal
