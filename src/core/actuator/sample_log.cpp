@@ -167,7 +167,11 @@ std::optional<Backlog> SampleLog::next_backlog(Seat seat, LinkRoom room) {
   frame_.earlier.reset();
   if (reader.unsent >= end) return std::nullopt;
 
-  if (room == LinkRoom::unlimited) {
+  // No budget holds a sample back, so the rest of a long backlog goes there only while commands are
+  // missing.
+  const ActuatorFeedback& feedback = frame_.sample.feedback;
+  const bool is_unserved = feedback.empty_cycles > 0 || feedback.latch.recoverable;
+  if (room == LinkRoom::unlimited && (reader.backlog_frames == 0 || is_unserved)) {
     auto& with_sample = frame_.earlier.emplace();
     with_sample.first = reader.unsent;
     const bool has_all = fill(with_sample, end) == end;

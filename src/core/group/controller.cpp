@@ -256,6 +256,8 @@ void Controller::note_lead(HostedReplica& member, const Row& row, LocalTime arri
   const Delivery& frame = row.delivery;
   const bool is_peers = frame.from.is_replica() && member.hosts[frame.from.index] == frame.host;
   if (frame.overtaken || !(is_peers || frame.from.is_turbine())) return;
+  // A peer that has only just started may have lost the same lead.
+  if (is_peers && frame.stamp.state == ClockState::cold && row.head.lead == member.lead) return;
   member.lead_proof.note(member.lead, row.head.lead, frame.from.is_turbine(), arrived);
 }
 
@@ -531,8 +533,8 @@ Regions Controller::regions() {
   return regions;
 }
 
-// Each region is as likely as any other, so that the small ones are hit too. The references of
-// rows, which no checksum covers, count as two more.
+// Each region is as likely as any other, so that the small ones are hit too. The references of a
+// group's rows, which no checksum covers, count as two more.
 void Controller::flip_state_bit(TurbineId unit, std::size_t bit, bool anywhere) {
   const auto flip = [](Region region, std::size_t offset) {
     if (!region.empty()) region[offset / 8 % region.size()] ^= std::byte{1} << (offset % 8);
@@ -547,7 +549,7 @@ void Controller::flip_state_bit(TurbineId unit, std::size_t bit, bool anywhere) 
   if (member->is_awake) seal(*member);
   const Regions own = regions();
   const std::size_t covered = member->sealed.size() + own.size();
-  const std::size_t count = covered + 2;
+  const std::size_t count = covered + (member->origin->start.config.group.size > 1 ? 2 : 0);
   const std::size_t chosen = bit % count;
   if (chosen >= covered) return links_.flip_reference_bit(bit / count);
   flip(chosen < own.size() ? own[chosen] : member->sealed[chosen - own.size()], bit / count);

@@ -92,7 +92,7 @@ Channel::Channel(NodeId self, const Peer& peer, Duration cycle)
 
 void Channel::relink(const Peer& peer) {
   is_shared_ = is_shared(peer);
-  const LinkBudget budget = is_shared_ ? peer.budget : LinkBudget{};
+  const LinkBudget budget = peer.sends_rows_singly ? LinkBudget{} : peer.budget;
   const int saved_cycles = is_in_group_ ? saved_cycles_in_group : saved_cycles_elsewhere;
   if (budget != credit_.budget()) credit_ = {budget, cycle_, saved_cycles};
 }
@@ -109,8 +109,8 @@ bool Channel::on_frame(const Delivery& frame, LocalTime arrived) {
 // ---- Filling frames ----
 
 LinkRoom Channel::room(LocalTime now) const {
-  if (!is_shared_) return LinkRoom::unlimited;
-  return congestion_.share(now) < 1 ? LinkRoom::congested : LinkRoom::budgeted;
+  if (has_budget() && congestion_.share(now) < 1) return LinkRoom::congested;
+  return is_shared_ ? LinkRoom::budgeted : LinkRoom::unlimited;
 }
 
 void Channel::post(RowQueue& queue, const QueuedRow& row) {
@@ -130,7 +130,7 @@ bool Channel::has_rows() const { return !std::ranges::all_of(rows_, &RowList::em
 // Rows that await a save have frames of their own, which the shell holds back.
 std::optional<FilledFrame> Channel::next_frame(SendingRound round, const Sending& sending,
                                                PayloadRoom& room) {
-  if (is_shared_) credit_.refill(sending.now, congestion_.share(sending.now));
+  if (has_budget()) credit_.refill(sending.now, congestion_.share(sending.now));
   if (round == SendingRound::bulk) return next_bulk(sending, room);
   if (auto frame = fill(RowClass::cyclic, RowClass::order, sending, room)) return frame;
   return fill(RowClass::answer_after_save, RowClass::answer_after_save, sending, room);
@@ -168,7 +168,11 @@ std::optional<FilledFrame> Channel::fill(RowClass first, RowClass last, const Se
   if (!packing.has_rows && !is_for_time) return std::nullopt;
   if (!packing.has_rows) frame.traits.row_class = RowClass::cyclic;
   if (!is_held) owes_time_ = false;
-  if (is_shared_) charge(frame, sending);
+  if (is_shared_) {
+    charge(frame, sending);
+  } else if (has_budget()) {
+    is_copying_ = frame.traits.twice = frame.traits.twice && congestion_.allows_copies(sending.now);
+  }
   return frame;
 }
 
@@ -176,10 +180,25 @@ std::optional<FilledFrame> Channel::fill(RowClass first, RowClass last, const Se
 bool Channel::pack(RowList& list, Packing& packing, const Sending& sending) {
   for (; !list.empty(); sending.queue.pop(list)) {
     const QueuedRow& row = sending.queue.front(list);
-    if (may_leave(row, sending) && !packing.add(sending.queue.image_of(row), row.traits))
-      return false;
+    const bool is_rationed = !is_shared_ && has_budget() && is_bulk(row.traits.row_class);
+    if (is_rationed && !allows_lone_backlog(row.traits, sending)) continue;
+    if (!may_leave(row, sending)) continue;
+    if (!packing.add(sending.queue.image_of(row), row.traits)) return false;
+    if (is_rationed) credit_.spend(row.size, row.traits.row_class);
   }
   return true;
+}
+
+// The turbines of a station fall behind together, so odd and even ones take turns. One that gets no
+// commands need not wait, and may draw on the reserve.
+bool Channel::allows_lone_backlog(const RowTraits& row, const Sending& sending) {
+  const bool may_rush = row.is_urgent && room(sending.now) != LinkRoom::congested;
+  while (may_rush && !credit_.allows(row.row_class) && credit_.draw_on_reserve()) continue;
+  const bool has_turn =
+      (sending.stamp.time.time_since_epoch() / cycle_ + sending.peer.group.first) % 2 == 0;
+  if ((has_turn || row.is_urgent) && credit_.allows(row.row_class)) return true;
+  ++sending.counts.over_budget;
+  return false;
 }
 
 void Channel::drop(RowClass row_class, const Sending& sending) {
@@ -197,9 +216,8 @@ void Channel::charge(FilledFrame& frame, const Sending& sending) {
     if (is_copying_) congestion_.on_loss_despite_copies(sending.now);
   }
   const bool is_cyclic = traits.row_class == RowClass::cyclic;
-  // A simple device acknowledges nothing, and asks for copies by itself.
   const bool is_needed =
-      sending.lacks_a_seat || !reads_differences_ || abs(sending.now - lost_at_) < cycles_to_remember_loss * cycle_;
+      sending.lacks_a_seat || abs(sending.now - lost_at_) < cycles_to_remember_loss * cycle_;
   traits.twice = traits.twice && is_cyclic && is_needed && sending.peer.second_ip == 0 &&
                  congestion_.allows_copies(sending.now) && credit_.allows_copy(bytes);
   if (traits.twice) credit_.spend(bytes, RowClass::cyclic);

@@ -1,11 +1,12 @@
 // One link of a node: the rows that wait for it, and the rules by which they fill its frames.
 //
-// It sends differences, and holds the link to its budget. It sends the classes of row_traits.hpp in their
-// order, and drops what has found no room when its wake ends. Each sender repeats such rows until
-// they have served, as it must anyway on a network that loses frames.
+// A group of one sends whole rows, in the order in which they were posted. Between its station and
+// its controllers, a budget bounds its backlogs, and a congested link carries no copies.
 //
-// A lone unit sends its peers and gateways less than a frame in each cycle. Those links have no
-// budget, and send whole rows in the order in which they were posted.
+// A larger group sends differences, and holds all its rows to the link's budget. It sends the
+// classes of row_traits.hpp in their order, and drops what has found no room when its wake ends.
+// Each sender repeats such rows until they have served, as it must anyway on a network that loses
+// frames.
 #pragma once
 
 #include <array>
@@ -33,7 +34,7 @@ struct LinkReferences {
 struct Sending {
   RowQueue& queue;
   RowCounts& counts;
-  LinkReferences* references;  // null if the link sends whole rows
+  LinkReferences* references;  // null in a group of one
   const Peer& peer;
   std::uint64_t sequence;  // of that frame
   LocalTime now;
@@ -57,10 +58,12 @@ class Channel {
   void relink(const Peer& peer);
 
   [[nodiscard]] Instance peer() const { return peer_; }
-  // Whether the link has references and a budget.
+  // Whether the link is a group's, and so has references.
   [[nodiscard]] static bool is_shared(const Peer& peer) {
-    return (peer.group.size > 1 || peer.budget != LinkBudget{}) && !peer.sends_rows_singly;
+    return peer.group.size > 1 && !peer.sends_rows_singly;
   }
+
+  [[nodiscard]] bool has_budget() const { return is_shared_ || credit_.budget() != LinkBudget{}; }
 
   // ---- What the peer's frames tell ----
 
@@ -90,7 +93,8 @@ class Channel {
   RowList& rows(RowClass row_class) { return rows_[static_cast<std::size_t>(row_class)]; }
   std::optional<FilledFrame> fill(RowClass first, RowClass last, const Sending& sending,
                                   PayloadRoom& room);
-  static bool pack(RowList& list, Packing& packing, const Sending& sending);
+  bool allows_lone_backlog(const RowTraits& row, const Sending& sending);
+  bool pack(RowList& list, Packing& packing, const Sending& sending);
   std::optional<FilledFrame> next_bulk(const Sending& sending, PayloadRoom& room);
   std::optional<FilledFrame> next_search(const Sending& sending, PayloadRoom& room);
   void pace_backlogs(const Sending& sending);

@@ -179,8 +179,9 @@ const Delivery* NodeLinks::Parts::open(Bytes bytes, LocalTime arrived, NetworkIn
   next_rebuilt_ = 0;
   const Endpoint::Opened* frame = endpoint_.open(bytes, arrived, network);
   if (frame == nullptr) return nullptr;
-  if (LinkReferences* references = references_of(frame->link)) {
-    if (channels_[frame->link].on_frame(frame->delivery, arrived)) references->restart();
+  if (Channel& channel = channels_[frame->link]; channel.has_budget()) {
+    LinkReferences* references = references_of(frame->link);
+    if (channel.on_frame(frame->delivery, arrived) && references != nullptr) references->restart();
   }
   if (std::holds_alternative<Challenge>(frame->delivery.message) || read_payload(*frame))
     return &frame->delivery;
@@ -404,11 +405,10 @@ const RowCounts& NodeLinks::row_counts() const { return parts_->counts_; }
 void NodeLinks::add_regions(Regions& regions) {
   parts_->endpoint_.add_regions(regions);
   // The other channels remember nothing from one wake to the next.
-  const auto has_budget = [](const Channel& channel) { return channel.references.has_value(); };
   std::vector<Channel>& channels = parts_->channels_;
-  const auto first = std::ranges::find_if(channels, has_budget);
-  if (first != channels.end())
-    add_region(regions, *first, *std::ranges::find_if(channels.rbegin(), channels.rend(), has_budget));
+  const auto first = std::ranges::find_if(channels, &Channel::has_budget);
+  const auto last = std::ranges::find_if(channels.rbegin(), channels.rend(), &Channel::has_budget);
+  if (first != channels.end()) add_region(regions, *first, *last);
 }
 
 void NodeLinks::flip_reference_bit(std::size_t bit) {

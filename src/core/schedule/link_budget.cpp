@@ -11,8 +11,6 @@ constexpr std::size_t sample_row_bytes = 24;
 constexpr std::size_t vote_row_bytes = 20;
 constexpr std::size_t heartbeat_row_bytes = 4;
 constexpr std::size_t resent_entry_bytes = 30;
-// Many small groups share a station's link, so a whole frame of entries for each would be too much.
-constexpr std::size_t most_entries_per_cycle = 8;
 constexpr std::size_t order_bytes_per_cycle = 12;  // of one unit, during a farm-wide order
 constexpr std::size_t report_bytes_per_cycle = 16;
 constexpr std::size_t bytes_per_input = 6;  // a noisy one, with its share of a recording
@@ -23,7 +21,11 @@ constexpr std::size_t checkpoint_frames = 2;
 constexpr std::uint16_t request_frames = 10;
 constexpr std::uint16_t answer_frames = 4;
 
-// A lone unit sends its peers and gateways whole rows.
+// A group of one sends whole rows.
+constexpr std::size_t whole_sample_bytes = 380;
+constexpr std::size_t whole_entry_bytes = 70;
+constexpr std::size_t lone_entries_per_cycle = 5;  // of its backlog
+constexpr std::size_t whole_vote_bytes = 320;
 constexpr std::size_t whole_heartbeat_bytes = 260;
 constexpr std::size_t whole_report_bytes = 800;
 
@@ -69,14 +71,12 @@ std::size_t outputs_sent(const ArrayConfig& config) {
 LinkBudget link_budget(const ArrayConfig& config, TurbineId units, NodeId from, NodeId to) {
   if (units == 0 || (units == 1 && !from.is_turbine() && !to.is_turbine())) return {};
   const std::size_t inputs = inputs_sent(config) * bytes_per_input;
+  if (units == 1) return rows_of(lone_entries_per_cycle * (whole_entry_bytes + inputs));
   const std::size_t outputs = outputs_sent(config) * bytes_per_output;
   if (from.is_turbine()) {
     // Samples that are a little longer than usual spill into another frame.
     const LinkBudget samples = rows_of(units * (sample_row_bytes + inputs)) + LinkBudget{0, 1};
-    const std::size_t entries = units * (resent_entry_bytes + inputs);
-    return samples + samples +
-           std::min(full_frames(frames_for(entries)), rows_of(most_entries_per_cycle * entries),
-                    [](LinkBudget one, LinkBudget other) { return one.bytes < other.bytes; });
+    return samples + samples + full_frames(frames_for(units * (resent_entry_bytes + inputs)));
   }
   if (to.is_turbine()) {
     const LinkBudget votes = rows_of(units * (vote_row_bytes + outputs));
@@ -93,14 +93,19 @@ LinkBudget link_budget(const ArrayConfig& config, TurbineId units, NodeId from, 
 }
 
 LinkLoad load_to_allow(const ArrayConfig& config, TurbineId units, NodeId from, NodeId to) {
-  if (const LinkBudget budget = link_budget(config, units, from, to); budget != LinkBudget{})
-    return {static_cast<double>(budget.bytes), static_cast<double>(budget.datagrams)};
+  const LinkBudget budget = link_budget(config, units, from, to);
+  if (units > 1) return {static_cast<double>(budget.bytes), static_cast<double>(budget.datagrams)};
   const auto frames = [](std::size_t bytes, double per_cycle) {
     return LinkLoad{static_cast<double>(bytes) * per_cycle, per_cycle};
   };
   if (units == 0) return frames(frame_overhead_bytes, 1.0 / limits::distant_period_cycles);
   const std::size_t inputs = inputs_sent(config) * bytes_per_input;
   const std::size_t outputs = outputs_sent(config) * bytes_per_output;
+  if (from.is_turbine()) {
+    const LinkLoad samples = frames(whole_sample_bytes + inputs, 2);
+    return {samples.bytes + budget.bytes, samples.datagrams + budget.datagrams};
+  }
+  if (to.is_turbine()) return frames(whole_vote_bytes + outputs, 2);
   if (from.is_replica() && to.is_replica()) return frames(whole_heartbeat_bytes, 1);
   return frames(whole_report_bytes + inputs + outputs, 1.0 / limits::report_period_cycles);
 }

@@ -2,8 +2,8 @@
 // it (core/link/link_credit.hpp), and the planner adds it up to the rate that each machine needs.
 // All sizes are of UDP payload, on each network.
 //
-// A group of one has a budget only between its station and its controllers. On its other links, its
-// unit's own quotas bound what it sends (core/base/limits.hpp).
+// A group of one has a budget only between its station and its controllers, and that is for its
+// backlogs. Its unit's own quotas bound all else that it sends (core/base/limits.hpp).
 #pragma once
 
 #include "core/base/group.hpp"
@@ -20,8 +20,8 @@ struct LinkLoad {
   double datagrams = 0;
 };
 
-// What a machine must allow for that link in each cycle: its budget, or for a link without one, its
-// calm traffic.
+// What a machine must allow for that link in each cycle: its budget. For a group of one it is the
+// calm traffic, a copy of each sample and vote, and the backlogs.
 LinkLoad load_to_allow(const ArrayConfig& config, TurbineId units, NodeId from, NodeId to);
 
 }  // namespace tidal

@@ -20,8 +20,8 @@ void Replica::advance(const Moment& moment) {
     return;
   }
   const bool expects_sample = is_synchronized() && useless_frames_ < limits::watchdog_cycles;
-  // The entry of a sample that was lost follows the next samples, in another frame.
-  const bool awaits_entry = follower_.has_state() &&
+  // In a group, the entry of a sample that was lost follows the next samples, in another frame.
+  const bool awaits_entry = topology_.is_in_group && follower_.has_state() &&
                             follower_.next_entry() == nullptr &&
                             cycle_ - follower_.state().cycle <= limits::watchdog_cycles;
   const bool is_due = (has_sample() && !awaits_entry) || clock_state_ == ClockState::cold ||

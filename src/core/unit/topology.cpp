@@ -10,6 +10,7 @@ Topology::Topology(const NodeConfig& config)
       host(config.host),
       initially_assigned(config.initially_assigned),
       was_added(config.was_added),
+      is_in_group(config.group.size > 1),
       instances(config.instances),
       spare_after(config.spare_after),
       type(config.type) {

@@ -23,6 +23,7 @@ struct Topology {
   HostId host;
   bool initially_assigned;  // this host runs the replica, unless it has ever been moved
   bool was_added;           // the unit, to an array that had been planned without it
+  bool is_in_group;         // of more than one unit
   Bounded<Instance, limits::hosts_per_replica> instances;  // all that this replica may have
   UnitHosts planned_hosts{no_host, no_host, no_host};
   Duration spare_after;

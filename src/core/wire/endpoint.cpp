@@ -149,8 +149,9 @@ bool Endpoint::speaks(Instance node, Format format) const {
     ++traffic_.other_schedule;
     return nullptr;
   }
+  // A longer gap is an outage, which would have taken any copies too.
   const bool follows_gap = header.incarnation == link->newest.incarnation &&
-                           header.sequence > link->newest.sequence + 1 &&
+                           header.sequence == link->newest.sequence + 2 &&
                            header.sequence != link->last_stale + 1;
   const Novelty novelty = admit(*link, header, arrived, network);
   if (novelty == Novelty::stale) ++traffic_.stale;
