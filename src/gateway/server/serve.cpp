@@ -29,7 +29,10 @@ namespace {
 // waking for each would cost the sending controllers CPU time too. A poll costs tens of
 // microseconds even if it finds nothing.
 Duration poll_period(Duration cycle) { return std::clamp<Duration>(cycle / 5, 1ms, 2ms); }
-constexpr std::size_t datagrams_per_poll = 1024;  // so that a flood cannot starve the HTTP side
+// A datagram may hold 50 reports. Calls are served before any more are read, so that neither a
+// backlog nor a flood starves the HTTP side.
+constexpr std::size_t datagrams_per_poll = 64;
+constexpr std::size_t datagrams_before_an_order = 1024;
 
 constexpr Duration totals_period = 100ms;  // short, as a gateway records nothing when it is ended
 
@@ -143,12 +146,12 @@ class GatewayServer : public EventLoop {
   // An order may follow a stop at once, so read the report of that stop now and not at the next
   // poll.
   void serve_call(const HttpRequest& request, const Respond& respond) {
-    if (request.method == "POST") read_port();
+    if (request.method == "POST") read_port(datagrams_before_an_order);
     api_.handle(request, respond);
   }
 
-  void read_port() {
-    port_.read(inboxes_, datagrams_per_poll,
+  void read_port(std::size_t most_datagrams) {
+    port_.read(inboxes_, most_datagrams,
                [this](const os::ReceivedDatagram& datagram, NetworkIndex network) {
                  return os::deliver(gateway_, datagram.bytes, local(datagram.at), network);
                });
@@ -168,12 +171,13 @@ class GatewayServer : public EventLoop {
 
   void poll() noexcept {  // NOLINT(bugprone-exception-escape): see `run`
     if (context_.has_new_args()) follow(context_.args<os::GatewayArgs>());
-    read_port();
+    read_port(datagrams_per_poll);
     prober_.poll(inboxes_.front(), os::true_now());
     if (os::true_now() >= totals_recorded_ + totals_period) record_totals();
     if (os::termination_requested()) shut_down();
     const LocalTime wake = advance();
-    timer_.expires_after(std::min(wake - now(), poll_period(gateway_.view().cycle_length())));
+    const Duration period = port_.is_flooded() ? 0ns : poll_period(gateway_.view().cycle_length());
+    timer_.expires_after(std::min(wake - now(), period));
     timer_.async_wait([this](boost::system::error_code) { poll(); });
   }
 
