@@ -19,6 +19,10 @@ constexpr std::uint64_t first_rush_frames = 16;
 constexpr std::uint64_t rush_growth = 4;
 constexpr std::uint64_t most_rush_frames = 160;  // that fits a controller's socket
 
+// Every IPv4 path carries this much. A gateway's frames are short until a burst of orders comes,
+// and that must not be the first to meet a path that drops long datagrams.
+constexpr std::size_t short_payload_bytes = 548 - header_and_tag_bytes;
+
 constexpr std::int64_t cycles_to_remember_loss = 3000;
 
 constexpr RowClass after(RowClass row_class) {
@@ -44,6 +48,7 @@ class Channel::Packing {
   }
 
   void use(RowWriter& differences) { differences_ = &differences; }
+  void keep_short() { most_bytes_ = short_payload_bytes; }  // unless its first row is longer
 
   bool add(const RowImage& row, const RowTraits& row_traits) {
     if (is_single_ && has_rows) return false;
@@ -53,7 +58,8 @@ class Channel::Packing {
       is_single_ = true;
     }
     if (differences_ == nullptr) {
-      if (whole_.bytes().size() + whole_row_prefix_bytes + row.bytes.size() > room_.size())
+      if (whole_.bytes().size() + whole_row_prefix_bytes + row.bytes.size() >
+          (has_rows ? most_bytes_ : room_.size()))
         return false;
       put_whole_row(whole_, row);
     }
@@ -77,6 +83,7 @@ class Channel::Packing {
   Encoder whole_;
   RowWriter* differences_ = nullptr;
   bool is_single_;
+  std::size_t most_bytes_ = payload_bytes;
 };
 
 // Only a turbine can be a simple device, so any other peer is presumed to read differences.
@@ -85,6 +92,7 @@ Channel::Channel(NodeId self, const Peer& peer, Duration cycle)
       reads_differences_(!peer.id.is_turbine()),
       is_in_group_(self.is_in_unit() && peer.id.is_in_unit()),
       is_from_station_(self.is_turbine()),
+      is_from_gateway_(self.is_gateway()),
       cycle_(std::max(cycle, 1ns)),
       congestion_(cycle_) {
   relink(peer);
@@ -150,6 +158,7 @@ std::optional<FilledFrame> Channel::fill(RowClass first, RowClass last, const Se
 
   Packing packing{room, is_shared_ ? Layout::whole : Layout::whole_only,
                   sending.peer.sends_rows_singly};
+  if (is_from_gateway_ && !is_shared_) packing.keep_short();
   const auto pack_all = [&] {
     for (RowClass each = first; each <= last && pack(rows(each), packing, sending);)
       each = after(each);
@@ -237,6 +246,9 @@ std::optional<FilledFrame> Channel::next_bulk(const Sending& sending, PayloadRoo
   if (credit_.allows(RowClass::transfer))
     frame = fill(RowClass::transfer, RowClass::report, sending, room);
   if (frame) ++transfer_frames_;
+  // `pace_backlogs` counts a round's frames, so none but backlogs may be among them.
+  if (!frame && !(is_from_station_ && transfer_frames_ > 0) && credit_.allows(RowClass::recording))
+    frame = fill(RowClass::recording, RowClass::recording, sending, room);
   if (!frame) end_turns(sending);
   return frame;
 }
@@ -300,7 +312,7 @@ void Channel::end_turns(const Sending& sending) {
     turn_ = waiting != turn_ ? waiting : static_cast<TurbineId>(turn_ + 1);
     turn_rounds_ = 0;
   }
-  for (const RowClass each : {RowClass::search, RowClass::transfer, RowClass::report})
+  for (RowClass each = RowClass::search; each <= RowClass::recording; each = after(each))
     drop(each, sending);
   has_begun_turns_ = has_urgent_backlog_ = false;
   rush_frames_ = 0;

@@ -109,6 +109,7 @@ class Channel {
   bool owes_time_ = false;
   bool is_in_group_;
   bool is_from_station_;
+  bool is_from_gateway_;
   bool is_copying_ = false;  // its last cyclic frame was sent twice
   bool has_begun_turns_ = false;
   bool has_urgent_backlog_ = false;

@@ -15,8 +15,9 @@ enum class RowClass : std::uint8_t {
   search,    // for a base
   transfer,  // a backlog or a checkpoint
   report,
+  recording,  // bulk too, but it gets only credit that would otherwise go unused
 };
-inline constexpr std::size_t row_classes = static_cast<std::size_t>(RowClass::report) + 1;
+inline constexpr std::size_t row_classes = static_cast<std::size_t>(RowClass::recording) + 1;
 constexpr bool is_bulk(RowClass row_class) { return row_class >= RowClass::search; }
 
 // Of a row, or of all the rows of a frame.
@@ -37,7 +38,7 @@ struct RowTraits {
   }
 };
 
-inline constexpr RowTraits traits_of_no_rows{.row_class = RowClass::report, .is_for_time = true};
+inline constexpr RowTraits traits_of_no_rows{.row_class = RowClass::recording, .is_for_time = true};
 
 RowTraits traits_of(const Message& message);
 inline RowTraits traits_of(const SampleFrame& /*sample*/) { return {}; }
