@@ -15,6 +15,7 @@ injected fault, usually of `scenarios/calm.toml`.
 **The protocol**
 - [groups](groups.md): one clock, one set of links and one process for up to 50 units
 - [rows](rows.md): each message as its difference from one that was acknowledged
+- [one-frame](one-frame.md): a datagram is one frame; priorities in the simulator; and budgets for a group of one
 - [link-budgets](link-budgets.md): what a link may carry in a cycle, and how it backs off
 - [placing-groups](placing-groups.md): the hosts, names and keys of groups
 - [store-of-a-group](store-of-a-group.md): one file and one sync for fifty units

@@ -168,7 +168,7 @@ These lists were written as the changes were made. [The changelog](../CHANGELOG.
 - A replica that hangs for ten seconds is restarted, **also one that you have paused with SIGSTOP or a debugger**.
 - A gateway on a machine of its own now uses all its cores. It used to be held to a fifth of them.
 - Datagrams are marked with DSCP 46. Let your switches honour that.
-- A turbine interface of your own must put its frames in [envelopes](../spec/turbine-wire.md#datagrams), and needs a new
+- A turbine interface of your own must put its frames in [envelopes](../spec/turbine-wire.md#frames), and needs a new
   config from `tidal keys turbine`, as the replicas' ports have changed.
 - Records now outlast some 40 s of a hung disk or of overloaded cores, and not 5 s. Meanwhile the supervisor holds about 1 MiB
   at most for each node.

@@ -4,9 +4,9 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-52 are open. Of those, 4 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+51 are open. Of those, 5 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
-## Open: tried, and not fixed in full (42)
+## Open: tried, and not fixed in full (41)
 
 **Starting, moving and maintaining**
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3, LISTED-38](noise-3.md))
@@ -15,6 +15,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A gateway that saw a stop only during an outage later holds or switches off turbines that lost nothing ([CUTS-2](cuts-2.md))
 - A gateway's very old disk can hold a turbine that has lost nothing ([HOLD-4, LISTED-41](hold-4.md))
 - A returning gateway switches a turbine off for a trip that was dealt with ([LATCH-4](latch-4.md))
+- Two replicas that have both lost their unit's lead can confirm it to each other ([LEAD-1](lead-1.md), no test yet)
 - Cycle numbers repeat if the plant loses its disk and the replicas' are empty or old ([LISTED-13](listed-13.md))
 - Synchronized clocks may be further apart than a slot ([LISTED-15](listed-15.md))
 - If the turbine's, the unit's and all gateways' disks go back together, locks and stops vanish unnoticed ([LISTED-19](listed-19.md))
@@ -42,8 +43,6 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - Old disks can drop a lock that was never `saved`, and a seventh holder displaces the oldest ([LISTED-66](listed-66.md))
 - The documents disagree with each other ([LISTED-68](listed-68.md))
 - Orders that are saved after a start was forced during a move can be lost ([LISTED-7](listed-7.md))
-- On a link that is half used, 25 lost datagrams latch every turbine ([PRESS-1](press-1.md))
-- A host that catches up fills a station's link, and latches all its turbines ([PRESS-2](press-2.md))
 - With 400 turbines under ROSCO, one 32-core machine breaks P4 and P7 ([ROSCO-1, LISTED-39](rosco-1.md))
 - Short stalls of the machine grow into safe stops ([SCALE-2](scale-2.md))
 - Near capacity, pauses of 50 ms latch turbines ([SCALE-3](scale-3.md))
@@ -68,7 +67,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
 - The simulator's oracle flags an order that a power cut lost before it was saved ([WRACK-1](wrack-1.md))
 
-## Fixed (932)
+## Fixed (934)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -849,6 +848,8 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A limit's field ignores keys, loses its value on Cancel, and keeps it for the next turbine ([PANEL-7](panel-7.md))
 - The trail hides a token's name, and shows late copies as refusals ([PANEL-8](panel-8.md))
 - Four planted bugs are no longer caught by their tests ([PLANTED-1](planted-1.md))
+- On a link that is half used, 25 lost datagrams latch every turbine ([PRESS-1](press-1.md))
+- A host that catches up fills a station's link, and latches all its turbines ([PRESS-2](press-2.md))
 - A gateway with a failing disk gives audited orders an unknown author ([PRESS-3](press-3.md))
 - An audit entry without a cycle gives a limit an unknown author ([PRESS-4](press-4.md))
 - A plant whose disk fails as it starts stays down after the disk has recovered ([PROMISES-15](promises-15.md))

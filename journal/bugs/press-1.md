@@ -1,6 +1,6 @@
 # PRESS-1: On a link that is half used, 25 lost datagrams latch every turbine
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** a test with links of a limited rate, on real processes of 2826b930.
 
@@ -8,8 +8,8 @@
 
 **Cause:** One gap from any replica makes a turbine send every frame twice, to all three, for 30 s (core/actuator/sample_log.cpp). That took 47 Mbit/s, and the link's own drops renew the 30 s.
 
-**Fix:** In part. The links of a group of more than one have a budget, which copies do not exceed, and they back off when they queue. Groups of one, which are the default, have neither.
+**Fix:** An outage no longer counts as loss, since copies would have been lost with it. And a link that shows a queue sends no copies, in a group of any size. See [one frame](../one-frame.md).
 
-**Test:** `AStationsLink.DISABLED_CarriesGroupsOfOneThroughABriefLoss`. The fixed part has `AStationsLink.ThatIsHalfUsedCostsNoCycleWhenOneHostBrieflyLosesItsDatagrams` and `AStationsLink.ThatIsHalfUsedTakesARestartAfterAnOutage`.
+**Test:** `AStationsLink.CarriesGroupsOfOneThroughABriefLoss`, `AStationsLink.ThatIsHalfUsedCostsNoCycleWhenOneHostBrieflyLosesItsDatagrams` and `AStationsLink.ThatIsHalfUsedTakesARestartAfterAnOutage`.
 
 **Cost:** none

@@ -1,6 +1,6 @@
 # PRESS-2: A host that catches up fills a station's link, and latches all its turbines
 
-**State:** open, tried
+**State:** fixed
 
 **Found by:** a test with links of a limited rate, on real processes of 2826b930.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The backlog's quota is for each turbine, and all turbines spend it at once. Samples for the sound hosts queue behind that.
 
-**Fix:** In part. In a group of more than one, backlogs follow all samples, and share one budget for each link. Groups of one, which are the default, have no such budget.
+**Fix:** In a larger group, backlogs follow all samples, and share one budget for each link. A group of one has a budget for its backlogs, and the turbines of a station take turns. See [one frame](../one-frame.md).
 
-**Test:** `AStationsLink.DISABLED_CarriesGroupsOfOneWhileAHostCatchesUp`. The fixed part has `AStationsLink.ThatIsAQuarterUsedCostsNoCycleWhenAHostCatchesUp`.
+**Test:** `AStationsLink.CarriesGroupsOfOneWhileAHostCatchesUp` and `AStationsLink.ThatIsAQuarterUsedCostsNoCycleWhenAHostCatchesUp`.
 
 **Cost:** none

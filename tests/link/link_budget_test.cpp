@@ -293,6 +293,14 @@ TEST(Reports, GetThroughThoughAnswersWouldUseUpTheBudget) {
   EXPECT_THAT(reported, SizeIs(units));
 }
 
+TEST(AGatewaysFrames, ToALoneUnitStayShortInABurstOfOrders) {
+  LinkedNodes link{LinkedNodes::gateway, LinkedNodes::controller(0), 1};
+  for (int order = 0; order < 40; ++order) link.sender.post(first, Request{});
+  EXPECT_THAT(link.run_cycle(), SizeIs(40));
+  EXPECT_LT(link.last_frames.size(), 40U);
+  for (const SentFrame& frame : link.last_frames) EXPECT_LE(frame.bytes.size(), 548U);
+}
+
 TEST(AStop, GoesAheadOfOrdersThatUseUpTheBudget) {
   PlannedLink link{LinkedNodes::gateway, LinkedNodes::controller(0)};
   for (int cycle = 0; cycle < 30; ++cycle) {

@@ -189,7 +189,8 @@ std::optional<FilledFrame> Channel::fill(RowClass first, RowClass last, const Se
 bool Channel::pack(RowList& list, Packing& packing, const Sending& sending) {
   for (; !list.empty(); sending.queue.pop(list)) {
     const QueuedRow& row = sending.queue.front(list);
-    const bool is_rationed = !is_shared_ && has_budget() && is_bulk(row.traits.row_class);
+    const bool is_rationed =
+        !is_shared_ && has_budget() && row.traits.row_class == RowClass::transfer;
     if (is_rationed && !allows_lone_backlog(row.traits, sending)) continue;
     if (!may_leave(row, sending)) continue;
     if (!packing.add(sending.queue.image_of(row), row.traits)) return false;
