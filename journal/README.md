@@ -19,6 +19,8 @@ injected fault, usually of `scenarios/calm.toml`.
 - [link-budgets](link-budgets.md): what a link may carry in a cycle, and how it backs off
 - [placing-groups](placing-groups.md): the hosts, names and keys of groups
 - [store-of-a-group](store-of-a-group.md): one file and one sync for fifty units
+- [farm-wide-orders](farm-wide-orders.md): why orders to thousands of turbines were lost, and one state machine for an order
+- [block-log](block-log.md): a group's states and a gateway's witness, each in a few blocks and one sync
 - [containment-in-a-group](containment-in-a-group.md): keeping one unit from taking its group with it
 - [cpu-of-a-group](cpu-of-a-group.md): what a group's controller costs as a real process
 - [tests-of-groups](tests-of-groups.md): each test that went with the old links, and its successor
@@ -157,6 +159,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [migration](migration.md): opening what earlier releases stored
 - [regrouping](regrouping.md): giving an existing site groups, and the default size of a group
 - [sizing-hosts](sizing-hosts.md): the cores, memory and link rates that the plan asks for
+- [overridden-disks](overridden-disks.md): a disk that a forced start passed over
 - [one-harness](one-harness.md): where each outside check now lives, and [its runs](promise-check-runs.md)
 - [tests-under-steal](tests-under-steal.md): which tests fail when the machine withholds CPU, and why
 - [where-the-time-goes](where-the-time-goes.md): the cycle and the cores of 1,000 turbines with a host dead, beside the least that they could need

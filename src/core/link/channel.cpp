@@ -121,6 +121,12 @@ LinkRoom Channel::room(LocalTime now) const {
   return is_shared_ ? LinkRoom::budgeted : LinkRoom::unlimited;
 }
 
+bool Channel::has_credit(LocalTime now) const {
+  LinkCredit credit = credit_;
+  credit.refill(now, congestion_.share(now));
+  return credit.allows(RowClass::order);
+}
+
 void Channel::post(RowQueue& queue, const QueuedRow& row) {
   const RowClass row_class = row.traits.row_class;
   has_urgent_backlog_ |= row.traits.is_urgent;

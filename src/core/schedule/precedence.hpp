@@ -7,7 +7,6 @@
 #pragma once
 
 #include <algorithm>
-#include <atomic>
 
 #include "core/schedule/schedule.hpp"
 
@@ -25,19 +24,21 @@ inline int precedence_of(const Schedule& schedule, TurbineId unit) {
 
 // Whether precedence is in force on a host. All its controllers share this, and its times are those
 // of the machine. One that writes nonsense here can do no more than switch precedence on or off.
+// Real processes keep the time in an atomic.
+template <typename StoredTime = LocalTime>
 class HostPressure {
  public:
   // Call whenever a controller that has joined gets a core for a wake that was `due`.
   void note_start(LocalTime due, LocalTime now, const Timing& timing) {
-    if (now - due > timing.cycle * 7 / 10) short_at_.store(now, std::memory_order_relaxed);
+    if (now - due > timing.cycle * 7 / 10) short_at_ = now;
   }
 
   [[nodiscard]] bool is_short(LocalTime now) const {
-    return short_at_.load(std::memory_order_relaxed) > now - 1s;
+    return static_cast<LocalTime>(short_at_) > now - 1s;
   }
 
  private:
-  std::atomic<LocalTime> short_at_{LocalTime::min()};
+  StoredTime short_at_{LocalTime::min()};
 };
 
 }  // namespace tidal

@@ -40,7 +40,7 @@ class ReplayWindow {
     seen_.at(network) |= bit;
     lapses_.at(network).frames = 0;
     if ((seen_.at(1 - network) & bit) != 0) return Novelty::other_network;
-    Lapse& other = lapses_.at(1 - network);
+    NetworkLapse& other = lapses_.at(1 - network);
     if (other.frames++ == 0) other.since = at;
     other.until = at;
     return Novelty::fresh;
@@ -50,7 +50,7 @@ class ReplayWindow {
   // of the sender, a network that is merely the slower is a frame or two behind. And a sender that
   // has fallen quiet, as a gateway does between orders, cannot show that a network is back.
   [[nodiscard]] SilentNetworks silent_networks(LocalTime now) const {
-    const auto is_silent = [now](const Lapse& lapse) {
+    const auto is_silent = [now](const NetworkLapse& lapse) {
       return lapse.frames > 3 && lapse.until - lapse.since > 500ms && now - lapse.until < 500ms;
     };
     return static_cast<SilentNetworks>((is_silent(lapses_[0]) ? 1 : 0) +
@@ -59,14 +59,14 @@ class ReplayWindow {
 
  private:
   // The fresh frames on the other network, since the last frame on this one.
-  struct Lapse {
+  struct NetworkLapse {
     std::uint64_t frames = 0;
     LocalTime since;
     LocalTime until;
   };
 
   std::array<std::uint64_t, most_networks> seen_{};  // bit n stands for frame `newest` - n
-  std::array<Lapse, most_networks> lapses_{};
+  std::array<NetworkLapse, most_networks> lapses_{};
 };
 
 // The highest frame that has been refused, of each of a few senders that have yet to prove

@@ -41,6 +41,12 @@ constexpr Duration totals_period = 100ms;  // short, as a gateway records nothin
 constexpr Duration shortest_shutdown = 20ms;
 constexpr Duration longest_shutdown = 2s;
 
+// An order to every turbine may list each one's number, expiry, known stops, revision, generation
+// and limit. Those take at most 80 bytes, which leaves room for the farm to grow by half.
+std::size_t most_body_bytes(std::size_t turbines) {
+  return std::max(HttpLimits{}.body_bytes, 128 * turbines);
+}
+
 std::vector<NetworkAddresses> addresses_of_gateways(const Schedule& schedule) {
   std::vector<NetworkAddresses> all;
   std::ranges::transform(schedule.gateways, std::back_inserter(all),
@@ -89,7 +95,7 @@ class GatewayServer : public EventLoop {
               serve_call(request, respond);
               if (request.method != "GET") advance_soon();
             },
-            {}, args.certificate) {
+            {.body_bytes = most_body_bytes(args.schedule.config.turbines)}, args.certificate) {
     server_.tell_of_too_large(
         [this](const HttpRequest& request) { api_.handle(request, [](const HttpResponse&) {}); });
     server_.tell_of_connections(std::bind_front(&Api::open_connection, &api_));

@@ -61,7 +61,7 @@ class SimulatedNetwork {
   };
 
   MachineLinks& machine_of(Instance instance, const Schedule& schedule);
-  void send_on(Route route, Instance from, const Datagram& frame, MachineLinks& sender);
+  void send_on(DatagramRoute route, Instance from, const Datagram& frame, MachineLinks& sender);
   void queue_for(SimulatedPort& port, Packet& packet);
   Attacker& attacker_of(Instance victim);
   void flood(Attacker& attacker, NetworkIndex network, Duration mean_gap);
