@@ -6,7 +6,7 @@ namespace tidal {
 namespace {
 
 // Measured sizes, with some slack; see journal/link-budgets.md.
-constexpr std::size_t frame_overhead_bytes = 120;  // a header, tags and an acknowledgement
+constexpr std::size_t frame_overhead_bytes = 120;  // a header, a tag and an acknowledgement
 constexpr std::size_t sample_row_bytes = 24;
 constexpr std::size_t vote_row_bytes = 20;
 constexpr std::size_t heartbeat_row_bytes = 4;
@@ -25,6 +25,8 @@ constexpr std::uint16_t answer_frames = 4;
 
 // A group of one sends whole rows.
 constexpr std::size_t whole_sample_bytes = 380;
+constexpr std::size_t whole_entry_bytes = 70;
+constexpr std::size_t lone_entries_per_cycle = 5;  // of its backlog
 constexpr std::size_t whole_vote_bytes = 320;
 constexpr std::size_t whole_heartbeat_bytes = 260;
 constexpr std::size_t whole_report_bytes = 800;
@@ -69,8 +71,9 @@ std::size_t outputs_sent(const ArrayConfig& config) {
 }  // namespace
 
 LinkBudget link_budget(const ArrayConfig& config, TurbineId units, NodeId from, NodeId to) {
-  if (units <= 1) return {};
+  if (units == 0 || (units == 1 && !from.is_turbine() && !to.is_turbine())) return {};
   const std::size_t inputs = inputs_sent(config) * bytes_per_input;
+  if (units == 1) return rows_of(lone_entries_per_cycle * (whole_entry_bytes + inputs));
   const std::size_t outputs = outputs_sent(config) * bytes_per_output;
   if (from.is_turbine()) {
     // Samples that are a little longer than usual spill into another frame.
@@ -93,15 +96,18 @@ LinkBudget link_budget(const ArrayConfig& config, TurbineId units, NodeId from, 
 }
 
 LinkLoad load_to_allow(const ArrayConfig& config, TurbineId units, NodeId from, NodeId to) {
-  if (const LinkBudget budget = link_budget(config, units, from, to); budget != LinkBudget{})
-    return {static_cast<double>(budget.bytes), static_cast<double>(budget.datagrams)};
+  const LinkBudget budget = link_budget(config, units, from, to);
+  if (units > 1) return {static_cast<double>(budget.bytes), static_cast<double>(budget.datagrams)};
   const auto frames = [](std::size_t bytes, double per_cycle) {
     return LinkLoad{static_cast<double>(bytes) * per_cycle, per_cycle};
   };
   if (units == 0) return frames(frame_overhead_bytes, 1.0 / limits::distant_period_cycles);
   const std::size_t inputs = inputs_sent(config) * bytes_per_input;
   const std::size_t outputs = outputs_sent(config) * bytes_per_output;
-  if (from.is_turbine()) return frames(whole_sample_bytes + inputs, 2);
+  if (from.is_turbine()) {
+    const LinkLoad samples = frames(whole_sample_bytes + inputs, 2);
+    return {samples.bytes + budget.bytes, samples.datagrams + budget.datagrams};
+  }
   if (to.is_turbine()) return frames(whole_vote_bytes + outputs, 2);
   if (from.is_replica() && to.is_replica()) return frames(whole_heartbeat_bytes, 1);
   return frames(whole_report_bytes + inputs + outputs, 1.0 / limits::report_period_cycles);

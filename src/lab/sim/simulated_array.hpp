@@ -62,7 +62,7 @@ class SimulatedArray final : public Executor {
     station_of(turbine).set_sensor(turbine, fault);
   }
   void set_hog(Instance instance, std::optional<verb::CpuHog> hog) override {
-    process(instance).set_hog(hog.has_value());
+    process(instance).set_hog(hog);
   }
   void set_garbage(Instance instance, GarbageRates per_s) override {
     env_.network.set_garbage(instance, per_s);
@@ -91,9 +91,8 @@ class SimulatedArray final : public Executor {
   void every(Duration period, void (SimulatedProcess::*action)());
 
   Environment& env_;
-  std::deque<SharedCore> cores_;
-  std::map<HostId, os::WaitingLanes> waiting_lanes_;
-  std::deque<SimulatedLane> lanes_;
+  std::deque<CorePool> pools_;
+  std::map<HostId, HostPressure<>> pressures_;
   std::map<Instance, SimulatedProcess*> processes_;
   std::map<Instance, ControllerProcess> controllers_;
   std::deque<MonitorProcess> monitors_;
