@@ -4,7 +4,7 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-47 are open. Of those, 4 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+49 are open. Of those, 8 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
 ## Open: tried, and not fixed in full (40)
 
@@ -15,6 +15,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A gateway that saw a stop only during an outage later holds or switches off turbines that lost nothing ([CUTS-2](cuts-2.md))
 - A gateway's very old disk can hold a turbine that has lost nothing ([HOLD-4, LISTED-41](hold-4.md))
 - A returning gateway switches a turbine off for a trip that was dealt with ([LATCH-4](latch-4.md))
+- Two replicas that have both lost their unit's lead can confirm it to each other ([LEAD-1](lead-1.md), no test yet)
 - Cycle numbers repeat if the plant loses its disk and the replicas' are empty or old ([LISTED-13](listed-13.md))
 - Synchronized clocks may be further apart than a slot ([LISTED-15](listed-15.md))
 - If the turbine's, the unit's and all gateways' disks go back together, locks and stops vanish unnoticed ([LISTED-19](listed-19.md))
@@ -41,8 +42,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - Old disks can drop a lock that was never `saved`, and a seventh holder displaces the oldest ([LISTED-66](listed-66.md))
 - The documents disagree with each other ([LISTED-68](listed-68.md))
 - Orders that are saved after a start was forced during a move can be lost ([LISTED-7](listed-7.md))
-- On a link that is half used, 25 lost datagrams latch every turbine ([PRESS-1](press-1.md))
-- A host that catches up fills a station's link, and latches all its turbines ([PRESS-2](press-2.md))
+- Gateways are not shown to keep up with 10,000 turbines at a 10 ms cycle ([READ-1](read-1.md), no test yet)
 - With 400 turbines under ROSCO, one 32-core machine breaks P4 and P7 ([ROSCO-1, LISTED-39](rosco-1.md))
 - Short stalls of the machine grow into safe stops ([SCALE-2](scale-2.md))
 - Near capacity, pauses of 50 ms latch turbines ([SCALE-3](scale-3.md))
@@ -52,18 +52,20 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - 400 turbines under ROSCO, which 3bddfc9d nearly carried, now stop without any fault ([TOLL-1](toll-1.md))
 - Five promises are weaker than in 793f886a, and are neither restored nor accepted ([WEAKER-1](weaker-1.md))
 
-## Open: not reached (7)
+## Open: not reached (9)
 
 **Found since the audit**
 - After forced starts, a unit can stay blocked as `disks_disagree` ([LISTED-27](listed-27.md))
 - Hosts that lose each other stop turbines that all still reach ([LISTED-42](listed-42.md))
 - After three steps of a rotation without a reload, the manual's remedy fails ([QUAY-5](quay-5.md))
+- The console's picture of the schedule is illegible with a long cycle ([READ-2](read-2.md), no test yet)
+- The OPC UA bridge's test of trusted certificates failed once ([READ-3](read-3.md), no test yet)
 - A controller's account of its replicas and their saves is under no checksum ([SHOAL-8](shoal-8.md), no test yet)
 - The judges check only part of an automatic restart, and trust a turbine's word on a proof test ([SHOAL-9](shoal-9.md), no test yet)
 - After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
 - The simulator's oracle flags an order that a power cut lost before it was saved ([WRACK-1](wrack-1.md))
 
-## Fixed (937)
+## Fixed (939)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -845,6 +847,8 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A limit's field ignores keys, loses its value on Cancel, and keeps it for the next turbine ([PANEL-7](panel-7.md))
 - The trail hides a token's name, and shows late copies as refusals ([PANEL-8](panel-8.md))
 - Four planted bugs are no longer caught by their tests ([PLANTED-1](planted-1.md))
+- On a link that is half used, 25 lost datagrams latch every turbine ([PRESS-1](press-1.md))
+- A host that catches up fills a station's link, and latches all its turbines ([PRESS-2](press-2.md))
 - A gateway with a failing disk gives audited orders an unknown author ([PRESS-3](press-3.md))
 - An audit entry without a cycle gives a limit an unknown author ([PRESS-4](press-4.md))
 - A plant whose disk fails as it starts stays down after the disk has recovered ([PROMISES-15](promises-15.md))

@@ -255,6 +255,8 @@ void Controller::note_lead(HostedReplica& member, const Row& row, LocalTime arri
   const Delivery& frame = row.delivery;
   const bool is_peers = frame.from.is_replica() && member.hosts[frame.from.index] == frame.host;
   if (frame.overtaken || !(is_peers || frame.from.is_turbine())) return;
+  // A peer that has only just started may have lost the same lead.
+  if (is_peers && frame.stamp.state == ClockState::cold && row.head.lead == member.lead) return;
   member.lead_proof.note(member.lead, row.head.lead, frame.from.is_turbine(), arrived);
 }
 
