@@ -73,7 +73,7 @@ TEST_F(Growth, AnArrayGrowsAndShrinksAsItRunsAndStartsAgainAsItWasLeft) {
   tidal({"retire", "--turbine", "1"});
   expect_in_service({0, 2, 3, 4});
   EXPECT_TRUE(has_audited({{"action", "lock"}, {"turbines", {1}}, {"outcome", "saved"}}));
-  EXPECT_TRUE(eventually([&] { return array_->children().size() == 4 * 3 + 4 + 2 + 2; }));
+  EXPECT_TRUE(eventually([&] { return array_->children().size() == 4 * 3 + 2 + 2; }));
   EXPECT_THAT(array_->children(), Not(Contains(Key(EndsWith("host 0")))));
   EXPECT_EQ(array_->children().at("plant 0"), before.at("plant 0"));
   EXPECT_THAT(tidal({"curtail", "--all", "--percent", "100", "--json"}), Not(HasSubstr("retired")));
