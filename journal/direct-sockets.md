@@ -15,6 +15,8 @@ The design was to leave placement to the kernel. These are `tidal drill scenario
 | never pinned | 16.67 | 14.08; 0; 2; 0 |
 | pinned, but unpinned for a second once a slot late | 10.18 | 10.19; 0.7; 2; 0 |
 
+Both runs of `slow-core` broke P7, and both of `calm` without lanes broke P4, while other drills shared the cores. `slow-core` was not run again with the final rules.
+
 The kernel's placement copes best with a slow core, but costs over half as much CPU again, and the start took 3.9 s in place of 1.1. One timer interrupt wakes a dozen
 controllers, and the kernel then pushes each to an idle core. So a controller has a home core, and roams only while it is late. That needs no guardian, no fallback cores and no relief cores.
 
@@ -38,6 +40,16 @@ Fixed priorities by group made the last groups miss cycles in the simulator, on 
 Priorities alone let real-time threads take a whole core, which Linux punishes ([SHED-2](bugs/shed-2.md)). Lanes rested once they were behind, which missed a core that just kept up. Now the supervisor adds
 up the controllers' CPU time in the order of their groups, and makes those beyond nine tenths ordinary threads. That level follows a measured load, which we once rejected because it outlasts its cause. But an
 ordinary thread still runs whenever there is time, and only a load that lasts through two polls counts.
+
+## 4,000 turbines: missed
+
+`bench/scenarios/groups-server-returns.toml` with 4,000 turbines did not command them all within 30 s, in two runs at a load average of about 95. In the second, the controllers took twice the CPU of
+the plants, and 28 of the 240 had been shed. A shed controller is an ordinary thread, and there it competed with compilers. The one thread that collects records took about a ninth of what the plants did,
+so it is the next suspect. No quiet machine was at hand, and so the drills of SCALE-2, SCALE-3, LISTED-28 and LISTED-37 were not run either.
+
+## What went wrong
+
+A controller that spun was at first only lowered, so the kernel killed it after 25 cycles, and the supervisor could not blame the unit that was running. It now becomes an ordinary thread, as under the guardian.
 
 ## Not done
 
