@@ -8,7 +8,7 @@ from harness.async_site import CannotSetUp, now, outcome, until
 from harness.launcher import NEXT_BUILD, PLANT, REHEARSAL_FORMAT
 from harness.stalls import StallDetector
 from trials.backup_trials import back_up
-from trials.trial import PASSWORD, TIDAL, holders, told, trial
+from trials.trial import PASSWORD, TIDAL, Trial, holders, told, trial
 
 
 async def stage(t, *words, with_power_cuts=False):
@@ -282,7 +282,7 @@ async def a_machine_with_another_schedule_is_refused(t):
     site, host = t.site, t.draw.choice(t.site.hosts)
     config = site.home(host) / "array.toml"
     true = config.read_text()
-    for old, new in ("power_w = 500000", "power_w = 490000"), ("horizon_cycles = 0", "horizon_cycles = 2"), ("ride_through_ms = 500", "ride_through_ms = 900"):
+    for old, new in ("horizon_cycles = 0", "horizon_cycles = 2"), ("ride_through_ms = 500", "ride_through_ms = 900"):
         config.write_text(true.replace(old, new))
         await t.reboot([host])
         await asyncio.sleep(2.5)
@@ -291,6 +291,24 @@ async def a_machine_with_another_schedule_is_refused(t):
         await demand_running(t, range(8), new)
     config.write_text(true.replace("network_delay_us = 150", "network_delay_us = 900\nclock_bound_us = 250"))
     t.demand((await t.tidal("plan", "--config", config, where=[]))[0] == 2, "a delay that does not fit is planned")
+
+
+@trial("G11")
+async def a_host_with_other_ratings_serves_no_turbine_and_raises_an_alarm(t: Trial) -> None:
+    """Ratings may change in service, so such a host does not exit."""
+    site, host = t.site, t.draw.choice(t.site.hosts)
+    config = site.home(host) / "array.toml"
+    config.write_text(config.read_text().replace("power_w = 500000", "power_w = 490000"))
+    await t.reboot([host])
+    await asyncio.sleep(2.5)
+
+    async def is_alarmed() -> bool:
+        shown = (await t.must("/hosts"))["hosts"][host[1]]
+        t.demand(shown["whole"] == 0, f"with other ratings the host is {shown}")
+        return bool(await t.alarms("types_differ"))
+
+    t.demand(await until(is_alarmed, 30), f"the alarms are {await t.alarms()}")
+    await demand_running(t, range(8), "a host's start with other ratings")
 
 
 @trial("G10 P11")
