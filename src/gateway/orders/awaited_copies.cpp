@@ -14,6 +14,9 @@ using Json = nlohmann::json;
 // If the frames with a saved seal are lost, a report brings it within a tenth of a second.
 constexpr Duration wait_before_asking = 150ms;
 constexpr Duration asking_period = 5ms;
+// A question about many turbines takes both gateways' time, which may be why the copy is late.
+constexpr Duration pause_per_turbine = 25us;
+constexpr Duration longest_pause = 100ms;
 constexpr Duration longest_wait = 1500ms;
 // Its client may have another turbine to stop, and send that only after the answer.
 constexpr Duration longest_wait_of_a_stop = 500ms;
@@ -70,7 +73,10 @@ void AwaitedCopies::advance() {
   if (waiters_.empty()) return;
   const LocalTime late_since = std::min(waiters_.front().since, kept_up_at_);
   if (now < late_since + wait_before_asking && !is_own_disk_out()) return;
+  Duration pause{};
+  for (const CopyWaiter& waiter : waiters_) pause += pause_per_turbine * std::ssize(waiter.lacking);
   for (OtherWitness& peer : peers_) {
+    if (pause > asking_period && peer.asked_at > now - std::min(pause, longest_pause)) continue;
     const bool has_new_question = peer.asked_at < waiters_.back().since;
     if (!peer.is_asked && (has_new_question || peer.asked_at <= now - asking_period)) ask(peer);
   }

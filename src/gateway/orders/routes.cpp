@@ -40,6 +40,12 @@ Json stop_cycles_of(const Result& result) {
   return cycles.empty() ? cycles : shortened(cycles);
 }
 
+// As `shortened`, in place.
+void shorten(Json& list) {
+  if (std::ranges::all_of(list, [&](const Json& each) { return each == list[0]; }))
+    list = Json(list[0]);
+}
+
 // A stop that was saved without its limits has no revision here, as it did not set all that it
 // says.
 void add_revisions(const Result& result, AuditResult& audited) {
@@ -70,9 +76,9 @@ std::vector<TurbineId> left_alone_by(const Submission& restart, const ArrayView&
 // No gateway may move an expiry that the client has chosen, but the client can give a new one.
 Respond blaming_disk(const Respond& respond) {
   return [respond](HttpResponse response) {
-    auto body = nlohmann::ordered_json::parse(*response.body);
-    body["slow_disk"] = true;
-    response.body = std::make_shared<const std::string>(body.dump());
+    std::string object = *response.body;  // to parse it would slow a gateway that is late already
+    object.insert(object.rfind('}'), R"(,"slow_disk":true)");
+    response.body = std::make_shared<const std::string>(std::move(object));
     respond(std::move(response));
   };
 }
@@ -122,8 +128,9 @@ Json versioned_json(const VersionedSetpoints& versioned) {
 }  // namespace
 
 Json shortened(const Json& list) {
-  const bool alike = std::ranges::all_of(list, [&](const Json& each) { return each == list[0]; });
-  return alike ? list[0] : list;
+  Json result = list;
+  shorten(result);
+  return result;
 }
 
 AuditEvent audit_event_of(const std::string& action, const Submission& submission,
@@ -136,11 +143,12 @@ AuditEvent audit_event_of(const std::string& action, const Submission& submissio
     before.push_back(view.has_setpoints ? values_json(view.newest.setpoints, submission.change)
                                         : Json{});
   }
+  shorten(before);
   Json after = values_json(submission);
   if (!submission.left_out.empty()) after["without_gateways"] = numbers_in(submission.left_out);
   return {.action = action,
           .turbines = submission.turbines,
-          .before = shortened(before),
+          .before = std::move(before),
           .after = after,
           .is_stop = is_stop(submission.change),
           .is_curtailment = is_curtailment};
@@ -167,9 +175,9 @@ AuditResult audit_result_of(const Result& result) {
     audit_result.detail += fmt::format("; its key was claimed at turbine {}, as revision {}",
                                        claim->first, claim->second.value);
   }
-  audit_result.before = shortened(before);
   // A list of nulls replaces the event's guess, whereas a bare null would leave the guess in place.
-  if (!saved.empty() && audit_result.before.is_null()) audit_result.before = before;
+  if (saved.empty() || !before[0].is_null()) shorten(before);
+  audit_result.before = std::move(before);
   return audit_result;
 }
 
@@ -309,7 +317,8 @@ void OrderRoutes::carry_out(const Submission& submission, const std::optional<Ke
   const auto done = [=, this](Result result) {
     note(result);
     if (keyed) gateway_.note_replayed(result);  // another gateway may have got a part of it
-    finish(audit_result_of(result), [this, respond, result] { answer(respond, result); });
+    const auto kept = std::make_shared<const Result>(std::move(result));
+    finish(audit_result_of(*kept), [this, respond, kept] { answer(respond, *kept); });
   };
   if (submission.label && submission.change.release_stop) {
     return dispatcher_.submit(
