@@ -34,6 +34,20 @@ The drills have 14 farm-wide orders in 1.4 s at 2,000 turbines, on a machine tha
 
 The other changes were not measured alone.
 
+## Where it stands
+
+These are single drills on that busy machine, under `chrt -r 1` so that the gateways got a core. None has been repeated on a quiet one.
+
+| Scenario in bench/scenarios | Wanted | Got |
+|---|---|---|
+| farm-wide-orders, 4,000 turbines | all saved, at the last actuator in 100 ms | all saved, 114 ms. Under a profiler, 18% expired |
+| single-orders, with 1,000 turbines | in effect in 40 ms, answered in 60 (p99) | 34 and 63 ms. Before this work, 28 and 58 |
+| single-orders, 4,000 turbines | the same | The machine was overloaded while the host returned, and 56 turbines latched a stop |
+
+At 4,000 each gateway's loop is nearly full. Reading frames takes 27% of it, and JSON trees about 20%: mostly the audit entry, which lists every turbine's earlier values twice, and which the other gateway parses again.
+A shorter form of that entry is the next thing to try. The profile also showed two ways in which lateness fed itself. A late answer was parsed again to add `slow_disk`, and a gateway asked the other
+for thousands of copies every 5 ms. They took 6% and 4% of an overloaded loop, and are gone.
+
 ## One state machine
 
 `Subrequest` had seven flags, and `Gateway` tested for a stop on 20 lines among its other work. Now `TurbineOrder` is a pure state machine with four stages, a timer and an answer as its inputs,
