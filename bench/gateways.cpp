@@ -36,11 +36,9 @@ class StandInReplicas {
         const Instance self = schedule.planned({group.first, index});
         const auto address = os::PortAddress::of(self, schedule);
         const std::vector<Peer> peers = peers_of(self, schedule, keyring);
-        StandInLane& lane = lanes_.try_emplace(address.first, address).first->second;
-        lane.port.links().relink(self.node, peers);
         const LinksStart start{self.node, Incarnation{1}, schedule.timing_fingerprint,
                                schedule.config.timing.cycle};
-        lane.replicas.try_emplace(self.node, start, peers, group);
+        replicas_.emplace_back(start, peers, group, address);
       }
     }
     thread_ = std::jthread{std::bind_front(&StandInReplicas::run, this)};
@@ -60,21 +58,17 @@ class StandInReplicas {
 
   // For one controller.
   struct StandIn {
-    StandIn(const LinksStart& start, std::span<const Peer> peers, const Group& group)
-        : node(start, peers) {
+    StandIn(const LinksStart& start, std::span<const Peer> peers, const Group& group,
+            const os::PortAddress& address)
+        : id(start.self), port(address, 1, nullptr), node(start, peers) {
       for (const TurbineId unit : group.units())
         members.push_back({{{unit, start.self.index}, unit, start.incarnation, peers}});
     }
 
+    NodeId id;
+    os::Port port;
     NodeLinks node;
     std::vector<StandInReplica> members;
-  };
-
-  struct StandInLane {
-    explicit StandInLane(const os::PortAddress& address) : port(address, 100, nullptr) {}
-
-    os::Port port;
-    std::map<NodeId, StandIn> replicas;
   };
 
   struct StandInUnit {
@@ -82,30 +76,32 @@ class StandInReplicas {
     std::map<RequestId, Answer> answers;
   };
 
-  // Lanes take their turns evenly through the cycle.
+  // The replicas take their turns in batches, evenly through the cycle.
   void run(const std::stop_token& stop) {
     const Duration length = schedule_.config.timing.cycle;
     while (!stop.stop_requested()) {
       const std::int64_t count = (os::true_now().time_since_epoch() + length / 2) / length;
       cycle_ = std::max(cycle_ + 1, Cycle{} + count);
-      TrueTime turn{length * (cycle_ - Cycle{})};
-      for (auto& [address, lane] : lanes_) {
-        os::sleep_until(std::exchange(turn, turn + length / std::ssize(lanes_)));
-        lane.port.read(inboxes_, SIZE_MAX,
-                       [this, &replicas = lane.replicas](const UnpackedFrame& frame, TrueTime at) {
-                         receive(replicas.at(frame.to), frame, at);
-                       });
-        for (auto& [id, replica] : lane.replicas) speak(id, replica, lane.port);
-        lane.port.flush();
+      const TrueTime start{length * (cycle_ - Cycle{})};
+      constexpr std::int64_t batch = 50;
+      for (std::int64_t nth = 0; nth < std::ssize(replicas_); ++nth) {
+        if (nth % batch == 0) os::sleep_until(start + length * nth / std::ssize(replicas_));
+        StandIn& replica = replicas_[nth];
+        replica.port.read(inboxes_, SIZE_MAX,
+                          [&](const os::ReceivedDatagram& datagram, NetworkIndex) {
+                            receive(replica, datagram.bytes, datagram.at);
+                            return true;
+                          });
+        speak(replica);
       }
     }
   }
 
-  void receive(StandIn& controller, const UnpackedFrame& frame, TrueTime at) {
+  void receive(StandIn& controller, Bytes frame, TrueTime at) {
     NodeLinks& node = controller.node;
-    if (node.open(frame.bytes, os::machine_time(at)) == nullptr) return;
+    if (node.open(frame, os::machine_time(at)) == nullptr) return;
     while (Row* row = node.next_row()) {
-      StandInReplica& replica = controller.members.at(row->unit - frame.to.unit);
+      StandInReplica& replica = controller.members.at(row->unit - controller.id.unit);
       if (replica.links.admit(*row, os::machine_time(at), node)) agree(replica, *row, at);
     }
   }
@@ -127,14 +123,15 @@ class StandInReplicas {
   }
 
   // As in a real controller, a group's replicas all report in the same cycle.
-  void speak(NodeId self, StandIn& controller, os::Port& port) {
+  void speak(StandIn& controller) {
+    const NodeId self = controller.id;
     const TrueTime now = os::true_now();
     const std::int64_t turn = (cycle_ - Cycle{}) + std::int64_t{3} * self.index +
                               self.unit / std::ssize(controller.members);
     for (StandInReplica& replica : controller.members)
       post_rows(replica, controller.node, turn % limits::report_period_cycles == 0);
     while (const auto frame = controller.node.transmit(os::machine_time(now))) {
-      port.put(self, *frame, now);
+      controller.port.send(self, *frame);
     }
   }
 
@@ -186,7 +183,7 @@ class StandInReplicas {
 
   const Schedule& schedule_;
   std::vector<StandInUnit> units_;
-  std::map<Address, StandInLane> lanes_;
+  std::deque<StandIn> replicas_;
   std::map<RequestId, TrueTime> reached_;
   os::Inboxes inboxes_;
   Cycle cycle_;

@@ -1,6 +1,9 @@
 #include "os/port.hpp"
 
+#include <poll.h>
+
 #include "core/schedule/array_config.hpp"
+#include "core/wire/header.hpp"
 
 namespace tidal::os {
 namespace {
@@ -37,10 +40,7 @@ void require_free(const PortAddress& address) {
 
 Port::Port(const PortAddress& address, std::size_t most_nodes, const LabMemory* lab,
            std::size_t most_delayed)
-    : host_(address.host),
-      wake_share_(wake_share_of(most_nodes)),
-      lab_(lab),
-      links_(most_nodes, address.second_ip != 0 ? 2 : 1) {
+    : host_(address.host), wake_share_(wake_share_of(most_nodes)), lab_(lab) {
   const auto listen_on = [&](Address each) {
     networks_.push_back(
         {UdpSocket{each, address.second_ip != 0 ? IfMissing::await : IfMissing::refuse},
@@ -52,31 +52,50 @@ Port::Port(const PortAddress& address, std::size_t most_nodes, const LabMemory* 
   if (std::ranges::none_of(networks_, is_bound)) require_free(address);
 }
 
-void Port::put(NodeId from, const Datagram& datagram, TrueTime sealed) {
-  if (!links_.has_room()) flush();
-  LinkLayer::ImpairmentNumbers routes{};
-  const Instance to{datagram.to, datagram.host};
-  if (lab_ != nullptr && links_.link_between(from, to) != nullptr) {
-    for (NetworkIndex network = 0; network < static_cast<NetworkIndex>(networks_.size());
-         ++network) {
-      routes.at(network) = lab_->route({from, host_}, to, network).number();
-    }
+void Port::add_to(WorkingSet& pages, const Inboxes& inboxes) const {
+  constexpr std::size_t usually_filled = 2 * 4096;
+  pages.add(this);
+  pages.add(networks_.data());
+  for (std::size_t network = 0; network < networks_.size(); ++network) {
+    pages.add(networks_[network].delayed.get());
+    pages.add_range(reinterpret_cast<std::uintptr_t>(&inboxes.at(network)), usually_filled);
   }
-  links_.put(from, datagram, clock_.read(sealed), routes);
+  if (lab_ != nullptr) lab_->add_to(pages);
 }
 
-void Port::flush() {
-  while (const auto envelope = links_.next_envelope(clock_.read(true_now()))) {
-    const Destination& to = envelope->destination;
-    const UdpSocket& socket = networks_[to.network].socket;
-    if (to.impairment == 0) {
-      socket.send(to.address, envelope->bytes);
-    } else {
-      lab_->send(socket, {envelope->from, host_}, LinkRoute::numbered(to.impairment), to.address,
-                 envelope->bytes);
-    }
-    links_.limit_envelopes(socket.unfragmented_bytes());
+void Port::filter_junk() const {
+  for (const NetworkSocket& network : networks_) {
+    network.socket.accept_only(header_and_tag_bytes, frame_mark,
+                               lab_ != nullptr ? delay_marker.front() : frame_mark);
   }
+}
+
+std::size_t Port::send(NodeId from, const Datagram& datagram) const {
+  const Instance sender{from, host_};
+  std::size_t bytes = 0;
+  for (const auto [address, network] : datagram.routes()) {
+    if (network >= networks_.size()) continue;
+    const UdpSocket& socket = networks_[network].socket;
+    const LinkRoute route =
+        lab_ != nullptr ? lab_->route(sender, {datagram.to, datagram.host}, network) : LinkRoute{};
+    if (route == LinkRoute{}) {
+      socket.send(address, datagram.bytes);
+    } else {
+      lab_->send(socket, sender, route, address, datagram.bytes);
+    }
+    bytes += datagram.bytes.size();
+  }
+  return bytes;
+}
+
+void Port::await(TrueTime deadline) const {
+  Bounded<pollfd, most_networks> sockets;
+  for (const NetworkSocket& network : networks_) {
+    sockets.push_back({.fd = network.socket.descriptor(), .events = POLLIN});
+    if (network.delayed) deadline = std::min(deadline, network.delayed->next_due());
+  }
+  const timespec timeout = to_timespec(std::max(deadline - true_now(), 0ns));
+  ::ppoll(&sockets[0], sockets.size(), &timeout, nullptr);
 }
 
 std::optional<TrueTime> Port::unread_since() const {

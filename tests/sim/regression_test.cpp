@@ -343,6 +343,17 @@ TEST(Regression, ASavedLimitOutlivesOldDisksAndChangesOfTheExportLimit) {
   }
 }
 
+TEST(Regression, ADiskThatAForcePassedOverDoesNotBlockTheNextColdStart) {
+  const std::string folder = TIDAL_SOURCE_DIR "/tests/sim/scenarios/";
+  // Only the first was drawn by the campaign, and so ends with its closing setpoint.
+  for (const sim::Run& run :
+       {run_to_recovery(load_scenario(folder + "replica-returns-after-a-forced-start.toml")),
+        simulate(load_scenario(folder + "disk-returns-after-a-forced-start.toml"))}) {
+    EXPECT_TRUE(run.passed()) << summarize(run);
+    EXPECT_TRUE(run.report.uncommanded_turbines.empty()) << summarize(run);
+  }
+}
+
 // Host 2 never saves the curtailment that is among `events`. The other two do, and then lose it.
 void expect_held_when_two_disks_roll_back(std::string_view events) {
   const auto run = play(fmt::format(R"({{at_s = 0, do = "full_disk", target = "host:2"}}, {},

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "core/link/envelope.hpp"
-
 namespace tidal {
 namespace {
 
@@ -17,7 +15,13 @@ constexpr int saved_cycles_elsewhere = limits::report_period_cycles;
 constexpr std::uint8_t longest_turn_rounds = 32;
 constexpr std::int64_t cycles_per_search_turn = 4;  // for reports, an offer and votes
 
-constexpr std::uint64_t most_rush_frames = 80;  // that fits a controller's mailbox
+constexpr std::uint64_t first_rush_frames = 16;
+constexpr std::uint64_t rush_growth = 4;
+constexpr std::uint64_t most_rush_frames = 160;  // that fits a controller's socket
+
+// Every IPv4 path carries this much. A gateway's frames are short until a burst of orders comes,
+// and that must not be the first to meet a path that drops long datagrams.
+constexpr std::size_t short_payload_bytes = 548 - header_and_tag_bytes;
 
 constexpr std::int64_t cycles_to_remember_loss = 3000;
 
@@ -44,6 +48,7 @@ class Channel::Packing {
   }
 
   void use(RowWriter& differences) { differences_ = &differences; }
+  void keep_short() { most_bytes_ = short_payload_bytes; }  // unless its first row is longer
 
   bool add(const RowImage& row, const RowTraits& row_traits) {
     if (is_single_ && has_rows) return false;
@@ -53,7 +58,8 @@ class Channel::Packing {
       is_single_ = true;
     }
     if (differences_ == nullptr) {
-      if (whole_.bytes().size() + whole_row_prefix_bytes + row.bytes.size() > room_.size())
+      if (whole_.bytes().size() + whole_row_prefix_bytes + row.bytes.size() >
+          (has_rows ? most_bytes_ : room_.size()))
         return false;
       put_whole_row(whole_, row);
     }
@@ -77,6 +83,7 @@ class Channel::Packing {
   Encoder whole_;
   RowWriter* differences_ = nullptr;
   bool is_single_;
+  std::size_t most_bytes_ = payload_bytes;
 };
 
 // Only a turbine can be a simple device, so any other peer is presumed to read differences.
@@ -85,6 +92,7 @@ Channel::Channel(NodeId self, const Peer& peer, Duration cycle)
       reads_differences_(!peer.id.is_turbine()),
       is_in_group_(self.is_in_unit() && peer.id.is_in_unit()),
       is_from_station_(self.is_turbine()),
+      is_from_gateway_(self.is_gateway()),
       cycle_(std::max(cycle, 1ns)),
       congestion_(cycle_) {
   relink(peer);
@@ -92,7 +100,7 @@ Channel::Channel(NodeId self, const Peer& peer, Duration cycle)
 
 void Channel::relink(const Peer& peer) {
   is_shared_ = is_shared(peer);
-  const LinkBudget budget = is_shared_ ? peer.budget : LinkBudget{};
+  const LinkBudget budget = peer.sends_rows_singly ? LinkBudget{} : peer.budget;
   const int saved_cycles = is_in_group_ ? saved_cycles_in_group : saved_cycles_elsewhere;
   if (budget != credit_.budget()) credit_ = {budget, cycle_, saved_cycles};
 }
@@ -109,8 +117,8 @@ bool Channel::on_frame(const Delivery& frame, LocalTime arrived) {
 // ---- Filling frames ----
 
 LinkRoom Channel::room(LocalTime now) const {
-  if (!is_shared_) return LinkRoom::unlimited;
-  return congestion_.share(now) < 1 ? LinkRoom::congested : LinkRoom::budgeted;
+  if (has_budget() && congestion_.share(now) < 1) return LinkRoom::congested;
+  return is_shared_ ? LinkRoom::budgeted : LinkRoom::unlimited;
 }
 
 bool Channel::has_credit(LocalTime now) const {
@@ -136,7 +144,7 @@ bool Channel::has_rows() const { return !std::ranges::all_of(rows_, &RowList::em
 // Rows that await a save have frames of their own, which the shell holds back.
 std::optional<FilledFrame> Channel::next_frame(SendingRound round, const Sending& sending,
                                                PayloadRoom& room) {
-  if (is_shared_) credit_.refill(sending.now, congestion_.share(sending.now));
+  if (has_budget()) credit_.refill(sending.now, congestion_.share(sending.now));
   if (round == SendingRound::bulk) return next_bulk(sending, room);
   if (auto frame = fill(RowClass::cyclic, RowClass::order, sending, room)) return frame;
   return fill(RowClass::answer_after_save, RowClass::answer_after_save, sending, room);
@@ -156,6 +164,7 @@ std::optional<FilledFrame> Channel::fill(RowClass first, RowClass last, const Se
 
   Packing packing{room, is_shared_ ? Layout::whole : Layout::whole_only,
                   sending.peer.sends_rows_singly};
+  if (is_from_gateway_ && !is_shared_) packing.keep_short();
   const auto pack_all = [&] {
     for (RowClass each = first; each <= last && pack(rows(each), packing, sending);)
       each = after(each);
@@ -174,7 +183,11 @@ std::optional<FilledFrame> Channel::fill(RowClass first, RowClass last, const Se
   if (!packing.has_rows && !is_for_time) return std::nullopt;
   if (!packing.has_rows) frame.traits.row_class = RowClass::cyclic;
   if (!is_held) owes_time_ = false;
-  if (is_shared_) charge(frame, sending);
+  if (is_shared_) {
+    charge(frame, sending);
+  } else if (has_budget()) {
+    is_copying_ = frame.traits.twice = frame.traits.twice && congestion_.allows_copies(sending.now);
+  }
   return frame;
 }
 
@@ -182,10 +195,26 @@ std::optional<FilledFrame> Channel::fill(RowClass first, RowClass last, const Se
 bool Channel::pack(RowList& list, Packing& packing, const Sending& sending) {
   for (; !list.empty(); sending.queue.pop(list)) {
     const QueuedRow& row = sending.queue.front(list);
-    if (may_leave(row, sending) && !packing.add(sending.queue.image_of(row), row.traits))
-      return false;
+    const bool is_rationed =
+        !is_shared_ && has_budget() && row.traits.row_class == RowClass::transfer;
+    if (is_rationed && !allows_lone_backlog(row.traits, sending)) continue;
+    if (!may_leave(row, sending)) continue;
+    if (!packing.add(sending.queue.image_of(row), row.traits)) return false;
+    if (is_rationed) credit_.spend(row.size, row.traits.row_class);
   }
   return true;
+}
+
+// The turbines of a station fall behind together, so odd and even ones take turns. One that gets no
+// commands need not wait, and may draw on the reserve.
+bool Channel::allows_lone_backlog(const RowTraits& row, const Sending& sending) {
+  const bool may_rush = row.is_urgent && room(sending.now) != LinkRoom::congested;
+  while (may_rush && !credit_.allows(row.row_class) && credit_.draw_on_reserve()) continue;
+  const bool has_turn =
+      (sending.stamp.time.time_since_epoch() / cycle_ + sending.peer.group.first) % 2 == 0;
+  if ((has_turn || row.is_urgent) && credit_.allows(row.row_class)) return true;
+  ++sending.counts.over_budget;
+  return false;
 }
 
 void Channel::drop(RowClass row_class, const Sending& sending) {
@@ -195,8 +224,7 @@ void Channel::drop(RowClass row_class, const Sending& sending) {
 
 // A site with two networks sends every frame on both, and no other copy.
 void Channel::charge(FilledFrame& frame, const Sending& sending) {
-  const std::size_t bytes =
-      sizeof envelope_mark + packing_bytes + header_and_tag_bytes + frame.payload.size();
+  const std::size_t bytes = header_and_tag_bytes + frame.payload.size();
   RowTraits& traits = frame.traits;
   credit_.spend(bytes, traits.row_class);
   if (sending.references->sent.take_loss()) {
@@ -248,16 +276,19 @@ std::optional<FilledFrame> Channel::next_search(const Sending& sending, PayloadR
 // congested link waits for the backlog's own acknowledgement.
 //
 // A turbine that gets no commands latches its stop unless its replicas catch up in time. Such
-// backlogs draw on the reserve, for twice as many frames as have just been seen to arrive before
-// the controller's wake. So they speed up only as far as the network is faster than the budget.
+// backlogs draw on the reserve: at first for a few frames, and then for a multiple of those that
+// have just been seen to arrive before the controller's wake. So they speed up only as far as the
+// network is faster than the budget.
 void Channel::pace_backlogs(const Sending& sending) {
   const std::uint64_t acknowledged = sending.references->sent.newest_acknowledged();
   const bool is_congested = room(sending.now) == LinkRoom::congested;
   if (acknowledged < before_transfers_ + (is_congested ? transfer_frames_ : 0))
     return drop(RowClass::transfer, sending);
   const std::uint64_t arrived = acknowledged - before_transfers_;
-  if (has_urgent_backlog_ && !is_congested && arrived <= transfer_frames_)
-    rush_frames_ = static_cast<std::uint8_t>(std::min(2 * arrived, most_rush_frames));
+  const std::uint64_t window =
+      arrived <= transfer_frames_ ? rush_growth * arrived : first_rush_frames;
+  if (has_urgent_backlog_ && !is_congested)
+    rush_frames_ = static_cast<std::uint8_t>(std::min(window, most_rush_frames));
   before_transfers_ = sending.sequence - 1;
   transfer_frames_ = 0;
 }
