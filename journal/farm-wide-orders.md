@@ -51,7 +51,7 @@ for thousands of copies every 5 ms. They took 6% and 4% of an overloaded loop, a
 ## One state machine
 
 `Subrequest` had seven flags, and `Gateway` tested for a stop on 20 lines among its other work. Now `TurbineOrder` is a pure state machine with four stages, a timer and an answer as its inputs,
-and what to send as its output. `OpenOrder` has what its turbines share, and `OrderBook` keeps the timers and the room at each turbine. A gateway takes a stop apart in one place, the stage `stop`.
+and what to send as its output. `AcceptedOrder` has what its turbines share, and `OrderBook` keeps the timers and the room at each turbine. A gateway takes a stop apart in one place, the stage `stop`.
 
 That covers the link. The routes above it still pass an order from the audit trail to the key's claim and the witness by callbacks, and `Api::advance` still polls them.
 A route may still narrow an order whose sender may have been shut out, and a unit may still leave out a labelled stop's limits, since every gateway must send one body under one id.

@@ -41,7 +41,7 @@ class OrderBook {
 
  private:
   struct BookedOrder {
-    OpenOrder order;
+    AcceptedOrder order;
     std::vector<TurbineOrder> parts;  // by position
     std::size_t unfinished = 0;
     LocalTime due;  // no part is due earlier

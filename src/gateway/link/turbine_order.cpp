@@ -56,7 +56,7 @@ bool has_decided_past(Cycle expiry, TurbineId turbine, const ArrayView& array) {
 }
 
 // Whether this expiry is that of a stop whose key no gateway has claimed.
-bool is_unclaimed(const OpenOrder& order, Cycle expiry) {
+bool is_unclaimed(const AcceptedOrder& order, Cycle expiry) {
   return expiry == only_ask && order.is_keyed();
 }
 
@@ -136,7 +136,7 @@ LocalTime end_of_ride_through(const OrderContext& context) {
 }
 
 // A keyed stop's ids differ in so few bits that chance alone would not keep them from the first.
-RequestId reissued_id(const OpenOrder& order, RequestId fresh) {
+RequestId reissued_id(const AcceptedOrder& order, RequestId fresh) {
   if (!order.is_keyed()) return fresh;
   constexpr std::uint64_t top_bit = std::uint64_t{1} << 63U;
   const std::uint64_t flipped = ~static_cast<std::uint64_t>(order.result.id) & top_bit;
@@ -157,7 +157,7 @@ std::int64_t cycles_until_resend(const Request& request, Cycle unit_cycle) {
 
 }  // namespace
 
-TurbineOrder::TurbineOrder(const OpenOrder& order, std::size_t position)
+TurbineOrder::TurbineOrder(const AcceptedOrder& order, std::size_t position)
     : turbine_(order.submission.turbines[position]),
       position_(position),
       stage_(order.submission.label && order.submission.label->asks_first ? OrderStage::asking
@@ -189,7 +189,7 @@ OrderOutput TurbineOrder::on_answer(ReplicaIndex from, const Answer& answer,
 // ---- Transitions ----
 
 OrderOutput TurbineOrder::begin(const OrderContext& context) {
-  OpenOrder& order = context.order;
+  AcceptedOrder& order = context.order;
   const Submission& submission = order.submission;
   const LocalTime now = context.now;
   if (submission.label && expiry_ == skip_turbine) return end(skipped(submission), context);
@@ -284,7 +284,7 @@ OrderOutput TurbineOrder::refuse(Reason reason, const OrderContext& context) {
 }
 
 OrderOutput TurbineOrder::end(TurbineResult result, const OrderContext& context) {
-  OpenOrder& order = context.order;
+  AcceptedOrder& order = context.order;
   const Submission& submission = order.submission;
   TurbineResult& kept = order.result.turbines[position_];
   if (stage_ == OrderStage::values) result = with_values(kept, result);
@@ -375,7 +375,7 @@ Reason TurbineOrder::check(const TurbineView& view, const OrderContext& context)
 }
 
 Request TurbineOrder::make_request(const TurbineView& view, const OrderContext& context) const {
-  const OpenOrder& order = context.order;
+  const AcceptedOrder& order = context.order;
   const Submission& submission = order.submission;
   Request request{reissued_as_ != RequestId{} ? reissued_as_ : order.result.id, expiry_,
                   submission.change_for(turbine_)};
@@ -430,7 +430,7 @@ LocalTime TurbineOrder::last_wait_for_answers(Cycle unit_cycle, const OrderConte
 // request never applies, so another may take its place, under a new id. Any gateway may have a
 // labelled stop, so its successors are the same at all of them, and so is their number.
 bool TurbineOrder::reissue(const TurbineResult& result, const OrderContext& context) {
-  const OpenOrder& order = context.order;
+  const AcceptedOrder& order = context.order;
   // To stop a turbine again does less harm than to leave it running.
   if (is_bare_stop(order.submission.change) && is_key_in_doubt(result.reason, context)) {
     leave_label(context);

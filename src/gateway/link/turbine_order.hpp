@@ -15,7 +15,7 @@
 
 #include <bitset>
 
-#include "gateway/link/open_order.hpp"
+#include "gateway/link/accepted_order.hpp"
 #include "gateway/link/request_ids.hpp"
 
 namespace tidal::gateway {
@@ -28,7 +28,7 @@ inline constexpr std::int64_t resend_cycles = 3;
 // All that one input may read or use besides the machine's own state. Only a timer needs the last
 // three.
 struct OrderContext {
-  OpenOrder& order;
+  AcceptedOrder& order;
   const ArrayView& array;
   Laws laws;
   RequestIds& ids;
@@ -48,7 +48,7 @@ struct OrderOutput {
 
 class TurbineOrder {
  public:
-  TurbineOrder(const OpenOrder& order, std::size_t position);
+  TurbineOrder(const AcceptedOrder& order, std::size_t position);
 
   OrderOutput on_timer(const OrderContext& context);  // once it is due
   OrderOutput on_answer(ReplicaIndex from, const Answer& answer, const OrderContext& context);

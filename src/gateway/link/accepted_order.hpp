@@ -8,7 +8,7 @@
 
 namespace tidal::gateway {
 
-struct OpenOrder {
+struct AcceptedOrder {
   Submission submission;
   Result result;
   LocalTime submitted;

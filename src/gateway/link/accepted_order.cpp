@@ -1,10 +1,10 @@
-#include "gateway/link/open_order.hpp"
+#include "gateway/link/accepted_order.hpp"
 
 #include <algorithm>
 
 namespace tidal::gateway {
 
-void OpenOrder::choose_start(const ArrayView& array, LocalTime now) {
+void AcceptedOrder::choose_start(const ArrayView& array, LocalTime now) {
   has_start = true;
   if (submission.turbines.size() == 1 && submission.start == Cycle{}) return;
   const std::vector<Cycle> cycles = array.cycles(now);
@@ -19,8 +19,8 @@ void OpenOrder::choose_start(const ArrayView& array, LocalTime now) {
 // To a unit that is far from the others the common cycle means nothing, so it is given the one of
 // its own that follows that moment. Two cycles cover its phase and the error in a guess of its
 // cycle. So is one that is only a little behind, if it would let the request expire first.
-Cycle OpenOrder::start_at(const TurbineView& unit, Cycle expiry, Duration cycle_length,
-                          LocalTime now) const {
+Cycle AcceptedOrder::start_at(const TurbineView& unit, Cycle expiry, Duration cycle_length,
+                              LocalTime now) const {
   const Cycle own = unit.cycle + unit.cycle_lag;  // at most, so that no start is early
   const Cycle common = result.start;
   const bool is_in_reach = common <= std::max(own + lifetime_cycles, expiry);
@@ -33,7 +33,7 @@ Cycle OpenOrder::start_at(const TurbineView& unit, Cycle expiry, Duration cycle_
 // An order that names its stops is held to them, as it may have waited elsewhere. A retry may
 // arrive long after its first attempt, so its arrival shows nothing. But an order to run that names
 // the revision it saw and its generation meets any later stop as a conflict.
-KnownStops OpenOrder::undoable_stops(std::size_t position, const ArrayView& array) const {
+KnownStops AcceptedOrder::undoable_stops(std::size_t position, const ArrayView& array) const {
   if (position < submission.known_stops.size()) return submission.known_stops[position];
   const bool is_conditional = submission.change.run && !submission.seen.empty();
   if (!is_first_attempt(submission) && !is_conditional) return {};
@@ -41,7 +41,7 @@ KnownStops OpenOrder::undoable_stops(std::size_t position, const ArrayView& arra
 }
 
 // Each gateway that gets a labelled order chooses a start for it. The first choice counts.
-Result OpenOrder::take_result() {
+Result AcceptedOrder::take_result() {
   if (submission.label && submission.start == Cycle{})
     result.start = std::min(result.start, earliest_start);
   return std::move(result);
