@@ -15,6 +15,7 @@ injected fault, usually of `scenarios/calm.toml`.
 **The protocol**
 - [groups](groups.md): one clock, one set of links and one process for up to 50 units
 - [rows](rows.md): each message as its difference from one that was acknowledged
+- [one-frame](one-frame.md): a datagram is one frame; priorities in the simulator; and budgets for a group of one
 - [link-budgets](link-budgets.md): what a link may carry in a cycle, and how it backs off
 - [placing-groups](placing-groups.md): the hosts, names and keys of groups
 - [store-of-a-group](store-of-a-group.md): one file and one sync for fifty units
@@ -74,11 +75,13 @@ injected fault, usually of `scenarios/calm.toml`.
 - [slow-cores](slow-cores.md): one bad core failed 55 replicas, and three ways to get them off it
 - [busy-or-stalled](busy-or-stalled.md): lanes that leave a core that is only busy, how finished wakes tell the two apart, and why a half-idle machine had a full core
 - [drills-under-steal](drills-under-steal.md): drills that "did not start", and lanes that stayed on a stolen core
+- [direct-sockets](direct-sockets.md): controllers without lanes: why they stay pinned until they are late, and how a host sheds
 - [communication-controller](communication-controller.md): lanes, mailboxes and envelopes, and what they cost
 - [scale](scale.md): the price of a wake, batches, frames as differences, and shared addresses
 - [cpu](cpu.md): where the controllers' CPU goes, what lowered it, and how many turbines a machine carries
 - [gateway-cost](gateway-cost.md): where the gateways' CPU goes, and a farm's curtailment in half the time
 - [waits](waits.md): what users wait for, and what grew faster than its work
+- [reading-a-large-farm](reading-a-large-farm.md): the gateways at 4,000 turbines, what left their loop, the console in sheets, and the checker's memory
 - [names-and-layout](names-and-layout.md): the literature's words, a replica in roles, and proof that nothing changed
 - [initialized-disks](initialized-disks.md): no service starts on a folder that nobody initialized
 - [witness-handover](witness-handover.md): an empty gateway starts as a copy of another

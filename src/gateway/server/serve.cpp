@@ -8,7 +8,6 @@
 #include <fstream>
 
 #include "core/base/hash.hpp"
-#include "core/link/delivery.hpp"
 #include "gateway/http/server.hpp"
 #include "gateway/modbus/server.hpp"
 #include "gateway/orders/known_laws.hpp"
@@ -30,7 +29,10 @@ namespace {
 // waking for each would cost the sending controllers CPU time too. A poll costs tens of
 // microseconds even if it finds nothing.
 Duration poll_period(Duration cycle) { return std::clamp<Duration>(cycle / 5, 1ms, 2ms); }
-constexpr std::size_t datagrams_per_poll = 1024;  // so that a flood cannot starve the HTTP side
+// A datagram may hold 50 reports. Calls are served before any more are read, so that neither a
+// backlog nor a flood starves the HTTP side.
+constexpr std::size_t datagrams_per_poll = 64;
+constexpr std::size_t datagrams_before_an_order = 1024;
 
 constexpr Duration totals_period = 100ms;  // short, as a gateway records nothing when it is ended
 
@@ -94,10 +96,6 @@ class GatewayServer : public EventLoop {
               if (request.method != "GET") advance_soon();
             },
             {.body_bytes = most_body_bytes(args.schedule.config.turbines)}, args.certificate) {
-    port_.links().relink(self_, args.peers);
-    // Only a burst of orders fills an envelope, so a path that drops long ones would not show until
-    // then. Every IPv4 host takes a packet of 576 bytes.
-    port_.links().limit_envelopes(576 - 28);
     server_.tell_of_too_large(
         [this](const HttpRequest& request) { api_.handle(request, [](const HttpResponse&) {}); });
     server_.tell_of_connections(std::bind_front(&Api::open_connection, &api_));
@@ -154,17 +152,15 @@ class GatewayServer : public EventLoop {
   // An order may follow a stop at once, so read the report of that stop now and not at the next
   // poll.
   void serve_call(const HttpRequest& request, const Respond& respond) {
-    if (request.method == "POST") read_port();
+    if (request.method == "POST") read_port(datagrams_before_an_order);
     api_.handle(request, respond);
   }
 
-  void read_port() {
-    std::pair<TrueTime, LocalTime> last;  // a datagram's frames all have one time
-    port_.read(inboxes_, datagrams_per_poll, [&](const UnpackedFrame& frame, TrueTime at) {
-      if (at != last.first) last = {at, local(at)};
-      deliver(gateway_, frame, last.second);
-    });
-    gateway_.add(port_.links().take_counts(self_));
+  void read_port(std::size_t most_datagrams) {
+    port_.read(inboxes_, most_datagrams,
+               [this](const os::ReceivedDatagram& datagram, NetworkIndex network) {
+                 return os::deliver(gateway_, datagram.bytes, local(datagram.at), network);
+               });
   }
 
   // A drill's hosts answer no probes.
@@ -174,7 +170,6 @@ class GatewayServer : public EventLoop {
 
   void follow(os::GatewayArgs args) {
     probe_idle_hosts(args);
-    port_.links().relink(self_, args.peers);
     gateway_.relink(gateway_node_config_of(args.index, args.schedule, std::move(args.peers),
                                            os::installed_laws()));
     api_.follow(std::move(args.schedule), std::move(args.names));
@@ -182,12 +177,13 @@ class GatewayServer : public EventLoop {
 
   void poll() noexcept {  // NOLINT(bugprone-exception-escape): see `run`
     if (context_.has_new_args()) follow(context_.args<os::GatewayArgs>());
-    read_port();
+    read_port(datagrams_per_poll);
     prober_.poll(inboxes_.front(), os::true_now());
     if (os::true_now() >= totals_recorded_ + totals_period) record_totals();
     if (os::termination_requested()) shut_down();
     const LocalTime wake = advance();
-    timer_.expires_after(std::min(wake - now(), poll_period(gateway_.view().cycle_length())));
+    const Duration period = port_.is_flooded() ? 0ns : poll_period(gateway_.view().cycle_length());
+    timer_.expires_after(std::min(wake - now(), period));
     timer_.async_wait([this](boost::system::error_code) { poll(); });
   }
 
@@ -237,20 +233,16 @@ class GatewayServer : public EventLoop {
     if (device_) device_->advance(now());
     api_.advance();
     const LocalTime wake = gateway_.advance(now());
-    while (const auto datagram = gateway_.transmit(now())) {
-      port_.put(self_, *datagram, os::true_now());
-    }
-    port_.flush();
+    while (const auto datagram = gateway_.transmit(now()))
+      bytes_sent_ += port_.send(self_, *datagram);
     api_.advance();
     return wake;
   }
 
   void record_totals() {
     totals_recorded_ = os::true_now();
-    const Entry entry{
-        totals_recorded_, self_,
-        TrafficTotals{
-            incarnation_, gateway_.traffic(), {.bytes_sent = gateway_.link_counts().bytes_sent}}};
+    const Entry entry{totals_recorded_, self_,
+                      TrafficTotals{incarnation_, gateway_.traffic(), {.bytes_sent = bytes_sent_}}};
     records_.push(Encoded<Entry>{entry}.bytes());
   }
 
@@ -260,6 +252,7 @@ class GatewayServer : public EventLoop {
   Incarnation incarnation_ = os::random_incarnation();
   os::RecordRing records_;
   TrueTime totals_recorded_;
+  std::uint64_t bytes_sent_ = 0;
   std::optional<LocalTime> closed_at_;
   bool is_advance_posted_ = false;
   boost::asio::io_context io_{1};
