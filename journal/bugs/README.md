@@ -4,7 +4,7 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-49 are open. Of those, 8 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+52 are open. Of those, 10 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
 ## Open: tried, and not fixed in full (40)
 
@@ -52,7 +52,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - 400 turbines under ROSCO, which 3bddfc9d nearly carried, now stop without any fault ([TOLL-1](toll-1.md))
 - Five promises are weaker than in 793f886a, and are neither restored nor accepted ([WEAKER-1](weaker-1.md))
 
-## Open: not reached (9)
+## Open: not reached (12)
 
 **Found since the audit**
 - After forced starts, a unit can stay blocked as `disks_disagree` ([LISTED-27](listed-27.md))
@@ -64,8 +64,11 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - The judges check only part of an automatic restart, and trust a turbine's word on a proof test ([SHOAL-9](shoal-9.md), no test yet)
 - After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
 - The simulator's oracle flags an order that a power cut lost before it was saved ([WRACK-1](wrack-1.md))
+- The energy report can take back time that it has shown in a category ([WRACK-4](wrack-4.md))
+- A library that leaks or is slow at many turbines costs the rest of their group cycles ([WRACK-5](wrack-5.md), no test yet)
+- A lock that the hosts lose unsynced can hold its turbine, though no disk has gone back ([WRACK-6](wrack-6.md), no test yet)
 
-## Fixed (939)
+## Fixed (941)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -1019,3 +1022,5 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - With an Idempotency-Key, a parameter that the law lacks is `saved` ([WITNESS-7](witness-7.md))
 - Removing a dead gateway held every turbine ([WITNESS-8](witness-8.md))
 - One gateway's read-only disk holds the whole farm, for an export limit that was never set ([WITNESS-9, FIELD-7](witness-9.md))
+- With deputies, a keyed order applied twice once the gateways had lost their disks ([WRACK-2](wrack-2.md))
+- `tidal check` reported wrong commands after a library overran at one replica ([WRACK-3](wrack-3.md))
