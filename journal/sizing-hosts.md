@@ -28,7 +28,7 @@ So a much slower processor passes the count of cores, and shows only in the doct
 
 ## Why groups of two ask for more bandwidth than groups of one
 
-The two figures are not of one kind. A group of one has no budgets, so its figure is calm traffic with copies, which a rejoin exceeds. A larger group's is
+The two figures are not of one kind. When we measured this, a group of one had no budgets, so its figure was calm traffic with copies. It has since gained one for its backlogs. A larger group's is
 the sum of its links' ceilings, and each ceiling holds whole datagrams however small the group is: two for checkpoints between controllers, and one to and from each gateway.
 That is nearly all of a pair's budget, and a host has 25 times as many links as with groups of 50.
 
