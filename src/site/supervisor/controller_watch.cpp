@@ -9,25 +9,30 @@
 
 namespace tidal {
 
-// It runs above the controllers, since it is needed most when they leave no time.
 ControllerWatch::ControllerWatch(std::vector<os::Core> own_cores,
                                  const std::vector<os::Core>& controller_cores, Duration cycle,
                                  std::function<void(Instance)> kill)
     : controller_cores_(controller_cores.size()),
       kill_(std::move(kill)),
-      rescue_(own_cores.front(), controller_cores, cycle),
-      thread_([this, on = std::move(own_cores)](const std::stop_token& stop) {
-        os::pin_to(on);
-        os::raise_to_real_time(os::watch_priority);
-        for (std::unique_lock lock{mutex_}; !stop.stop_requested();) {
-          poll();
-          stopped_.wait_for(lock, stop, HangTimer::poll_period, [] { return false; });
-        }
-        os::leave_real_time();
-      }) {}
+      own_cores_(std::move(own_cores)),
+      rescue_(own_cores_.front(), controller_cores, cycle) {}
+
+// It runs above the controllers, since it is needed most when they leave no time.
+void ControllerWatch::run(const std::stop_token& stop) {
+  os::pin_to(own_cores_);
+  os::raise_to_real_time(os::watch_priority);
+  for (std::unique_lock lock{mutex_}; !stop.stop_requested();) {
+    poll();
+    stopped_.wait_for(lock, stop, HangTimer::poll_period, [] { return false; });
+  }
+  os::leave_real_time();
+}
 
 void ControllerWatch::watch(const CpuUse& planned) {
   const std::scoped_lock lock{mutex_};
+  if (controllers_.empty()) {
+    thread_ = std::jthread{[this](const std::stop_token& stop) { run(stop); }};
+  }
   if (!controllers_.contains(planned.controller)) {
     constexpr std::size_t bytes = sizeof(os::ControllerStatus);
     const os::MemoryWindow window{pressure_window.bytes + mappings_.size() * bytes, bytes};

@@ -54,12 +54,14 @@ class ControllerWatch {
     double cores_before = 0;           // that it kept busy between the two polls before this
   };
 
+  void run(const std::stop_token& stop);
   void poll();
   static void measure(WatchedController& controller, bool is_running, Duration span);
   void share_cpu();
 
   std::size_t controller_cores_;
   std::function<void(Instance)> kill_;
+  std::vector<os::Core> own_cores_;
   os::Descriptor memory_ = os::create_memory(0, "controllers");
   std::mutex mutex_;  // guards all that follows, but the thread
   std::deque<os::Mapping> mappings_;
@@ -68,7 +70,7 @@ class ControllerWatch {
   TrueTime polled_at_;
   LoadWarningTimer warning_;
   std::condition_variable_any stopped_;
-  std::jthread thread_;
+  std::jthread thread_;  // only on a machine that has controllers
 };
 
 }  // namespace tidal

@@ -18,26 +18,25 @@ constexpr int most_moves_in_a_look = 64;
 }  // namespace
 
 CoreRescue::CoreRescue(os::Core own_core, std::vector<os::Core> roaming_cores, Duration cycle)
-    : roaming_cores_(std::move(roaming_cores)),
-      thread_([this, own_core, cycle](const std::stop_token& stop) {
-        if (roaming_cores_.size() < 2 || !os::raise_to_real_time(os::watch_priority)) return;
-        os::pin_to(own_core);
-        run(stop, cycle / 2);
-        os::leave_real_time();
-      }) {}
+    : own_core_(own_core), roaming_cores_(std::move(roaming_cores)), period_(cycle / 2) {}
 
 void CoreRescue::watch(const os::ControllerStatus& status, const std::atomic<pid_t>& process) {
   const std::scoped_lock lock{mutex_};
   sleepers_.push_back({&status, &process});
+  if (sleepers_.size() > 1 || roaming_cores_.size() < 2) return;
+  thread_ = std::jthread{[this](const std::stop_token& stop) { run(stop); }};
 }
 
-void CoreRescue::run(const std::stop_token& stop, Duration period) {
+void CoreRescue::run(const std::stop_token& stop) {
+  if (!os::raise_to_real_time(os::watch_priority)) return;
+  os::pin_to(own_core_);
   while (!stop.stop_requested()) {
-    const TrueTime due = os::true_now() + period;
+    const TrueTime due = os::true_now() + period_;
     os::sleep_until(due);
     // After a pause of the whole machine everyone has overslept.
-    if (const TrueTime now = os::true_now(); now - due < period) look(now);
+    if (const TrueTime now = os::true_now(); now - due < period_) look(now);
   }
+  os::leave_real_time();
 }
 
 void CoreRescue::look(TrueTime now) {

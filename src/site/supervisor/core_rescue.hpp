@@ -34,14 +34,16 @@ class CoreRescue {
     int looks_since_due = 0;
   };
 
-  void run(const std::stop_token& stop, Duration period);
+  void run(const std::stop_token& stop);
   void look(TrueTime now);
   void move(pid_t process) const;
 
+  os::Core own_core_;
   std::vector<os::Core> roaming_cores_;
+  Duration period_;
   std::mutex mutex_;  // guards `sleepers_`
   std::vector<Sleeper> sleepers_;
-  std::jthread thread_;
+  std::jthread thread_;  // only on a machine that has controllers
 };
 
 }  // namespace tidal
