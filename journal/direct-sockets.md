@@ -15,7 +15,7 @@ The design was to leave placement to the kernel. These are `tidal drill scenario
 | never pinned | 16.67 | 14.08; 0; 2; 0 |
 | pinned, but unpinned for a second once a slot late | 10.18 | 10.19; 0.7; 2; 0 |
 
-Both runs of `slow-core` broke P7, and both of `calm` without lanes broke P4, while other drills shared the cores. `slow-core` was not run again with the final rules.
+Both runs of `slow-core` broke P7, and both of `calm` without lanes broke P4, while other drills shared the cores. With the final rules, `slow-core` kept every promise: 7.87 cores, 0.2 missed for each fault, a worst gap of 1, and no stop.
 
 The kernel's placement copes best with a slow core, but costs over half as much CPU again, and the start took 3.9 s in place of 1.1. One timer interrupt wakes a dozen
 controllers, and the kernel then pushes each to an idle core. So a controller has a home core, and roams only while it is late. That needs no guardian, no fallback cores and no relief cores.
@@ -31,7 +31,7 @@ Later, three runs in turn gave these:
 The runs gain a tenth by themselves, since the kernel's network code is then in the cache. The three changes of the second row together took the ratio from 1.26 to 1.08, and were not measured apart.
 
 **A core that stops altogether** looks idle to the kernel, and a controller that is pinned there never runs, so it cannot leave. Hypervisors do that for half a second. So a small part of the
-guardian stays: `CoreRescue` looks twice a cycle for controllers that have overslept, and takes their core from their mask.
+guardian stays: `CoreRescue` looks twice a cycle for controllers that have overslept, and takes their core from their mask. It misses one that is in a wake ([ROAM-1](bugs/roam-1.md)).
 
 ## Shedding
 
@@ -41,11 +41,14 @@ Priorities alone let real-time threads take a whole core, which Linux punishes (
 up the controllers' CPU time in the order of their groups, and makes those beyond nine tenths ordinary threads. That level follows a measured load, which we once rejected because it outlasts its cause. But an
 ordinary thread still runs whenever there is time, and only a load that lasts through two polls counts.
 
-## 4,000 turbines: missed
+## 4,000 turbines
 
-`bench/scenarios/groups-server-returns.toml` with 4,000 turbines did not command them all within 30 s, in two runs at a load average of about 95. In the second, the controllers took twice the CPU of
-the plants, and 28 of the 240 had been shed. A shed controller is an ordinary thread, and there it competed with compilers. The one thread that collects records took about a ninth of what the plants did,
-so it is the next suspect. No quiet machine was at hand, and so the drills of SCALE-2, SCALE-3, LISTED-28 and LISTED-37 were not run either.
+`bench/scenarios/groups-server-returns.toml` with 4,000 turbines ran once while the machine was idle. Every promise held, and no turbine stopped. It missed 50 of 3,440,000 cycles, with no gap over one. Controllers took 10.5 cores
+and plants 4.7. But the start took 8.1 s, the empty host's replicas 1.4 s to rejoin (p99), and operators got only 1,776 of 4,299 views.
+
+In two runs at a load average of about 95, the array did not start within 30 s. In the second, 28 of the 240 controllers had been shed. A shed controller is an ordinary thread, and there it competed with compilers.
+
+The drills of SCALE-2, SCALE-3, LISTED-28 and LISTED-37 were not run.
 
 ## What went wrong
 
