@@ -205,14 +205,15 @@ bool Channel::pack(RowList& list, Packing& packing, const Sending& sending) {
   return true;
 }
 
-// The turbines of a station fall behind together, so odd and even ones take turns. One that gets no
-// commands need not wait, and may draw on the reserve.
+// The turbines of a station fall behind together, so odd and even ones take turns if a backlog
+// exceeds a cycle's budget. One that gets no commands need not wait, and may draw on the reserve.
 bool Channel::allows_lone_backlog(const RowTraits& row, const Sending& sending) {
   const bool may_rush = row.is_urgent && room(sending.now) != LinkRoom::congested;
   while (may_rush && !credit_.allows(row.row_class) && credit_.draw_on_reserve()) continue;
   const bool has_turn =
       (sending.stamp.time.time_since_epoch() / cycle_ + sending.peer.group.first) % 2 == 0;
-  if ((has_turn || row.is_urgent) && credit_.allows(row.row_class)) return true;
+  const bool needs_turn = !row.is_urgent && credit_.budget().bytes < limits::bulk_bytes;
+  if ((has_turn || !needs_turn) && credit_.allows(row.row_class)) return true;
   ++sending.counts.over_budget;
   return false;
 }

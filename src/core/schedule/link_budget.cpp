@@ -27,6 +27,7 @@ constexpr std::uint16_t answer_frames = 4;
 constexpr std::size_t whole_sample_bytes = 380;
 constexpr std::size_t whole_entry_bytes = 70;
 constexpr std::size_t lone_entries_per_cycle = 5;  // of its backlog
+constexpr std::size_t lone_inputs_per_cycle = 8;   // long entries need all of a unit's quota
 constexpr std::size_t whole_vote_bytes = 320;
 constexpr std::size_t whole_heartbeat_bytes = 260;
 constexpr std::size_t whole_report_bytes = 800;
@@ -73,7 +74,8 @@ std::size_t outputs_sent(const ArrayConfig& config) {
 LinkBudget link_budget(const ArrayConfig& config, TurbineId units, NodeId from, NodeId to) {
   if (units == 0 || (units == 1 && !from.is_turbine() && !to.is_turbine())) return {};
   const std::size_t inputs = inputs_sent(config) * bytes_per_input;
-  if (units == 1) return rows_of(lone_entries_per_cycle * (whole_entry_bytes + inputs));
+  if (units == 1)
+    return rows_of(lone_entries_per_cycle * whole_entry_bytes + lone_inputs_per_cycle * inputs);
   const std::size_t outputs = outputs_sent(config) * bytes_per_output;
   if (from.is_turbine()) {
     // Samples that are a little longer than usual spill into another frame.
