@@ -39,6 +39,26 @@ void step(RunningLaw& law) {
   std::ignore = law.digest();
 }
 
+// As a controller calls a shared host: fifty turbines in turn, in real time, and cold at first.
+void measure_group(const LawFiles& files, HostOptions options) {
+  constexpr std::size_t turbines = 50;
+  options.head_start = 125us;
+  HostedLibrary host{files, options};
+  host.run_in_real_time();
+  os::raise_to_real_time(os::controller_priority);
+  std::vector<LibraryState> states(turbines);
+  for (std::uint32_t cycle = 1; cycle <= 500; ++cycle) {
+    chill();
+    const DisconInputs inputs = start_up_records(options.ratings, options.cycle, cycle);
+    const std::string name = "a call of one of 50 in a shared host";
+    time(name, [&] {
+      for (LibraryState& state : states) host.call(state, HostUse::briefly, inputs, {});
+    });
+    timings[name].back() /= turbines;
+  }
+  os::leave_real_time();
+}
+
 void measure(const LawFiles& files, const HostOptions& options) {
   for (int count = 0; count < 20; ++count) time("start-up", [&] { HostedLibrary{files, options}; });
   HostedLibrary library{files, options};
@@ -86,7 +106,9 @@ int main(int argc, char** argv) try {
   using namespace tidal;
   if (argc != 3) throw InputError("usage: tidal-law-bench LIBRARY INPUT");
   const law::HostOptions options{os::program_folder()};
-  law::measure(law::gather_files(argv[1], argv[2], options), options);
+  const law::LawFiles files = law::gather_files(argv[1], argv[2], options);
+  law::measure(files, options);
+  law::measure_group(files, options);
   fmt::print("{:46}{:>10}{:>10}\n", "microseconds", "median", "p99");
   for (auto& [name, each] : law::timings) {
     std::ranges::sort(each);

@@ -23,19 +23,56 @@ struct WordRun {
 static_assert(arena_slots * arena_slot_bytes / sizeof(std::uint64_t) <= UINT32_MAX);
 
 constexpr std::size_t line_words = 8;  // of the processor's cache; a page has 64 lines
-constexpr std::array<std::uint64_t, line_words> zeros{};
+constexpr std::size_t block_words = 32;
+constexpr std::size_t lines_per_block = block_words / line_words;
 
-// A bit for each line that is not all zeros. The processor's own prefetch ends with the page.
-std::uint64_t used_lines_of(const std::uint64_t* page, std::uintptr_t later_page) {
-  using Pair [[gnu::vector_size(16), gnu::may_alias]] = std::uint64_t;
-  const auto* pairs = reinterpret_cast<const Pair*>(page);
+using FourWords [[gnu::vector_size(32), gnu::may_alias]] = std::uint64_t;
+
+// A bit for each line that is not all zeros.
+std::uint64_t used_lines_of(const std::uint64_t* page) {
   std::uint64_t lines = 0;
-  for (int line = 0; line < 64; ++line, pairs += 4) {
-    __builtin_prefetch(at_address<std::uint64_t>(later_page) + line * line_words, 0, 1);
-    const Pair any = pairs[0] | pairs[1] | pairs[2] | pairs[3];
-    lines |= static_cast<std::uint64_t>((any[0] | any[1]) != 0) << line;
+  for (std::size_t word = 0; word < page_bytes / sizeof *page; ++word) {
+    if (page[word] != 0) lines |= std::uint64_t{1} << (word / line_words);
   }
   return lines;
+}
+
+[[gnu::always_inline]] inline bool is_zero_block(const std::uint64_t* block) {
+  const auto* words = reinterpret_cast<const FourWords*>(block);
+  const FourWords any =
+      words[0] | words[1] | words[2] | words[3] | words[4] | words[5] | words[6] | words[7];
+  return (any[0] | any[1] | any[2] | any[3]) == 0;
+}
+
+// A bit for each word in which two blocks differ.
+[[gnu::always_inline]] inline std::uint64_t changes_in(const std::uint64_t* block,
+                                                       const std::uint64_t* before) {
+  const auto* these = reinterpret_cast<const FourWords*>(block);
+  const auto* those = reinterpret_cast<const FourWords*>(before);
+  FourWords bits{};
+#pragma GCC unroll 8
+  for (std::size_t part = 0; part < block_words / 4; ++part) {
+    bits |= (these[part] != those[part]) & (FourWords{1, 2, 4, 8} << (4 * part));
+  }
+  return bits[0] | bits[1] | bits[2] | bits[3];
+}
+
+// Most of a written page is zeros, as it was. So the copy is read only where either has anything
+// else. The processor's own prefetch ends with the page, so this asks for a later one.
+using PageChanges = std::array<std::uint32_t, page_bytes / sizeof(std::uint64_t) / block_words>;
+[[gnu::target_clones("avx2", "default")]] void find_changes(const std::uint64_t* page,
+                                                            const std::uint64_t* copy,
+                                                            std::uint64_t used_lines,
+                                                            const std::uint64_t* later_page,
+                                                            PageChanges& changes) {
+  for (std::size_t block = 0; block < changes.size(); ++block, used_lines >>= lines_per_block) {
+    const std::size_t first = block * block_words;
+    for (std::size_t line = 0; later_page != nullptr && line < lines_per_block; ++line) {
+      __builtin_prefetch(later_page + first + line * line_words, 0, 1);
+    }
+    const bool is_zero = used_lines % (1 << lines_per_block) == 0 && is_zero_block(page + first);
+    changes[block] = is_zero ? 0 : static_cast<std::uint32_t>(changes_in(page + first, copy + first));
+  }
 }
 
 // Most runs have a word or two, for which a call of memcpy would take several times as long.
@@ -90,7 +127,7 @@ bool WrittenPages::add(std::uintptr_t page) {
   if (!is_tracked(page) || (place != end && place->address == page)) return false;
   std::memcpy(copies_[count_].data(), at_address<void>(page), page_bytes);
   std::move_backward(place, end, end + 1);
-  *place = {page, copies_[count_++].data(), used_lines_of(at_address<std::uint64_t>(page), page)};
+  *place = {page, copies_[count_++].data(), used_lines_of(at_address<std::uint64_t>(page))};
   return protect(page, page_bytes, PROT_READ | PROT_WRITE);
 }
 
@@ -117,23 +154,30 @@ void WrittenPages::prefetch() const {
   }
 }
 
-// Most of a written page is zeros, as it was. So the copy is read only where it has anything else.
+bool WrittenPages::are_clean() const {
+  PageChanges changes;
+  for (std::size_t index = 0; index < count_; ++index) {
+    const SavedPage& page = saved_[index];
+    const SavedPage& later = saved_[std::min(index + 2, count_ - 1)];
+    find_changes(at_address<std::uint64_t>(page.address), page.copy, page.used_lines,
+                 at_address<std::uint64_t>(later.address), changes);
+    if (changes != PageChanges{}) return false;
+  }
+  return true;
+}
+
 std::optional<std::size_t> WrittenPages::write_difference(std::span<std::uint64_t> room) const {
   std::size_t size = 0;
+  PageChanges changes;
   for (const SavedPage& page : std::span{saved_}.first(count_)) {
     const auto* now = at_address<const std::uint64_t>(page.address);
     const std::size_t page_start = (page.address - arena_address) / sizeof(std::uint64_t);
-    const SavedPage& later = saved_[std::min<std::size_t>(&page - saved_.data() + 2, count_ - 1)];
-    const std::uint64_t used = used_lines_of(now, later.address) | page.used_lines;
+    find_changes(now, page.copy, page.used_lines, nullptr, changes);
     WordRun run{};
     std::size_t header = 0;
-    for (std::uint64_t lines = used; lines != 0; lines &= lines - 1) {
-      const int line = std::countr_zero(lines);
-      const std::size_t first = line * line_words;
-      const auto* before = (page.used_lines >> line & 1) != 0 ? page.copy + first : zeros.data();
-      if (std::memcmp(now + first, before, sizeof zeros) == 0) continue;
-      for (std::size_t word = first; word < first + line_words; ++word) {
-        if (now[word] == before[word - first]) continue;
+    for (std::size_t block = 0; block < changes.size(); ++block) {
+      for (std::uint32_t words = changes[block]; words != 0; words &= words - 1) {
+        const std::size_t word = block * block_words + std::countr_zero(words);
         if (run.first_word + run.words != page_start + word) {
           run = {static_cast<std::uint32_t>(page_start + word), 0};
           header = size++;

@@ -39,6 +39,8 @@ class WrittenPages {
   // once.
   void prefetch() const;
 
+  [[nodiscard]] bool are_clean() const;  // all as after start-up
+
   // Returns the number of words, or nothing if they do not fit.
   [[nodiscard]] std::optional<std::size_t> write_difference(std::span<std::uint64_t> room) const;
 
