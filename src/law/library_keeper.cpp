@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/base/working_set.hpp"
+
 namespace tidal::law {
 namespace {
 
@@ -25,7 +27,11 @@ bool OnDemandLaw::prepare() {
     *needs_update_ = true;
     wake_->post();
   }
-  return stage == LibraryStage::ready && started_->type == type_;
+  if (stage != LibraryStage::ready || started_->type != type_) return false;
+  // A replica calls this shortly before its step, which would find all of these cold.
+  prefetch_lines(started_->library.state());
+  prefetch_lines(started_->law.memory());
+  return true;
 }
 
 LawStep OnDemandLaw::step(const LawInput& input) {
@@ -66,9 +72,15 @@ std::span<std::byte> OnDemandLaw::memory() {
 }
 
 bool LibraryKeeper::update() {
-  using enum OnDemandLaw::LibraryStage;
-  if (!needs_update_) return false;
+  const bool has_changed = needs_update_ && take_news();
+  for (OnDemandLaw* place : in_use_) place->between_wakes();
+  return has_changed;
+}
+
+// Returns whether the fingerprints have changed.
+bool LibraryKeeper::take_news() {
   needs_update_ = false;
+  in_use_.clear();
   bool has_changed = false;
   for (std::size_t index = 0; OnDemandLaw & place : places_) {
     const Hash offered = place.offered_;
@@ -76,19 +88,21 @@ bool LibraryKeeper::update() {
       place.taken_ = offered;
       has_changed = true;
     }
-    const auto stage = place.stage_.load();
-    if (stage != idle) needs_update_ = true;
-    if (stage == ready) place.started_->library.settle();
-    const int most_wakes = place.is_removed_ ? wakes_to_retire_if_removed : wakes_to_retire;
-    if (stage == ready &&
-        (++place.unwanted_wakes_ > most_wakes || place.has_died_ ||
-         place.started_->library.is_lost() || place.started_->type != place.type_)) {
-      place.law_ = nullptr;
-      place.stage_ = retired;
-      wake_.post();
-    }
+    if (place.stage_ != OnDemandLaw::LibraryStage::idle) in_use_.push_back(&place);
   }
   return has_changed;
+}
+
+void OnDemandLaw::between_wakes() {
+  if (stage_ != LibraryStage::ready) return;
+  started_->library.settle();
+  const int most_wakes = is_removed_ ? wakes_to_retire_if_removed : wakes_to_retire;
+  if (++unwanted_wakes_ > most_wakes || has_died_ || started_->library.is_lost() ||
+      started_->type != type_) {
+    law_ = nullptr;
+    stage_ = LibraryStage::retired;
+    wake_->post();
+  }
 }
 
 void LibraryKeeper::follow(const NodeConfig& unit) {
@@ -191,6 +205,7 @@ void LibraryKeeper::tend(OnDemandLaw& place) {
       if (place.is_removed_) next_reading_ = {};
       place.started_.reset();
       place.stage_ = idle;
+      needs_update_ = true;
   }
 }
 

@@ -47,14 +47,15 @@ class OnDemandLaw final : public RunningLaw {
     TypeTag type;
   };
 
+  void between_wakes();
+
   std::atomic<LibraryStage> stage_ = LibraryStage::idle;
   std::atomic<Hash> offered_{};
   std::atomic<Hash> taken_{};  // the last offer that the replica has been given
   std::atomic<bool> has_died_ = false;
   std::atomic<bool> is_removed_ = false;
   std::unique_ptr<StartedLibrary> started_;  // the cycle's thread uses it only while it is ready
-  std::atomic<bool> has_cause_ = false;      // while set, the text is the second thread's
-  std::array<char, 256> cause_{};
+  std::atomic<bool> has_cause_ = false;      // while set, `cause_` is the second thread's
 
   // Of the cycle's thread. A library that is started again has lost its state, so `law_` stays null
   // until the replica has given it one.
@@ -63,6 +64,8 @@ class OnDemandLaw final : public RunningLaw {
   int unwanted_wakes_ = 0;
   os::Semaphore* wake_ = nullptr;
   std::atomic<bool>* needs_update_ = nullptr;
+
+  std::array<char, 256> cause_{};
 
   // Of the second thread.
   std::optional<InstalledLibrary> installed_;
@@ -86,12 +89,14 @@ class LibraryKeeper {
   void follow(const NodeConfig& unit);
 
  private:
+  bool take_news();
   void serve();
   void read_folder();
   void tend(OnDemandLaw& place);
   std::unique_ptr<OnDemandLaw::StartedLibrary> start(OnDemandLaw& place);
 
   std::atomic<bool> needs_update_ = false;  // so that a replica with no library reads nothing else
+  Bounded<OnDemandLaw*, limits::laws> in_use_;  // of the cycle's thread: those that were not idle
   std::filesystem::path folder_;
   GroupLibraries* group_;
   std::mutex mutex_;  // guards `options_`. It is held only to copy them
