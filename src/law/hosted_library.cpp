@@ -261,7 +261,9 @@ bool HostedLibrary::exchange(HostTask task, Bytes state, HostUse use) {
   mailbox_->caller_sleeps.store(0, std::memory_order_relaxed);
   mailbox_->turn = turn_ += 2;
   wake_other_side(*mailbox_);
-  if (mailbox_->turn == turn_ + 1) return true;
+  const bool has_answered = mailbox_->turn == turn_ + 1;
+  was_slow_ = core_ && !has_answered;
+  if (has_answered) return true;
   if (core_) process_.raise_to(os::late_law_priority);
   // A shared host's group is waiting, and a call that fails there is made again alone.
   lost_ = core_ && use != HostUse::alone ? !await_answer(options_.call_budget / 4, shared_patience)

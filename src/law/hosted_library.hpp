@@ -107,6 +107,7 @@ class HostedLibrary final : public Discon {
   [[nodiscard]] bool is_crowded() const {
     return is_crowded_;
   }  // so no shared call may write a new page
+  [[nodiscard]] bool was_slow() const { return was_slow_; }  // the last call outlasted its head start
   [[nodiscard]] CallCost cost() const;
   [[nodiscard]] pid_t process() const { return process_.id; }
   [[nodiscard]] bool processor_is_hidden() const;
@@ -149,6 +150,7 @@ class HostedLibrary final : public Discon {
   LibraryState state_;
   bool lost_ = false;
   bool is_crowded_ = false;
+  bool was_slow_ = false;
   bool is_to_raise_ = false;
   int priority_ = 0;
   std::optional<os::Core> core_;  // once it runs in real time

@@ -8,6 +8,7 @@ namespace tidal::law {
 namespace {
 
 constexpr Duration poll_period = 1s;
+constexpr Duration poll_period_while_starting = 2ms;
 // A law that is copied in by hand may be completed without a change to the folder's time.
 constexpr Duration reading_period = 30s;
 constexpr Duration retry_period = 5s;
@@ -119,7 +120,7 @@ void LibraryKeeper::follow(const NodeConfig& unit) {
 
 // ---- The second thread ----
 
-LibraryKeeper::LibraryKeeper(std::filesystem::path folder, GroupLibraries& group,
+LibraryKeeper::LibraryKeeper(std::filesystem::path folder, GroupKeeper& group,
                              HostOptions options, std::string owner)
     : folder_(std::move(folder)),
       group_(&group),
@@ -128,28 +129,49 @@ LibraryKeeper::LibraryKeeper(std::filesystem::path folder, GroupLibraries& group
       places_(limits::laws - linked_laws().size()) {
   for (OnDemandLaw& place : places_) {
     place.type_ = options_.type;
-    place.wake_ = &wake_;
+    place.wake_ = &group.wake_;
     place.needs_update_ = &needs_update_;
     hosted_.push_back({Hash{}, &place, largest_checkpoint_bytes});
   }
   if (folder_.empty()) return;
   read_folder();
   update();
-  thread_ = std::thread{[this] { serve(); }};
+  group.add(*this);
 }
 
-LibraryKeeper::~LibraryKeeper() {
-  closing_ = true;
+GroupKeeper::~GroupKeeper() {
+  is_closing_ = true;
   wake_.post();
   if (thread_.joinable()) thread_.join();
 }
 
-void LibraryKeeper::serve() {
-  while (!closing_) {
-    read_folder();
-    for (OnDemandLaw& place : places_) tend(place);
-    wake_.wait_until(os::true_now() + poll_period);
+void GroupKeeper::add(LibraryKeeper& keeper) {
+  const std::scoped_lock lock{mutex_};
+  keepers_.push_back(&keeper);
+  if (!thread_.joinable()) thread_ = std::thread{[this] { serve(); }};
+}
+
+void GroupKeeper::remove(LibraryKeeper& keeper) {
+  const std::scoped_lock lock{mutex_};
+  std::erase(keepers_, &keeper);
+}
+
+void GroupKeeper::serve() {
+  while (!is_closing_) {
+    std::unique_lock lock{mutex_};
+    bool is_starting = false;
+    for (LibraryKeeper* keeper : keepers_) is_starting |= keeper->tend();
+    is_starting |= libraries_.finish_starts();
+    lock.unlock();
+    wake_.wait_until(os::true_now() + (is_starting ? poll_period_while_starting : poll_period));
   }
+}
+
+// Returns whether it waits for a library to start.
+bool LibraryKeeper::tend() {
+  read_folder();
+  for (OnDemandLaw& place : places_) tend(place);
+  return std::ranges::any_of(places_, [](const auto& place) { return place.starting_.valid(); });
 }
 
 // A library that is running stays, even if its files are gone.
@@ -173,6 +195,7 @@ void LibraryKeeper::read_folder() {
     place.is_removed_ = !take(law);
     if (!place.is_removed_ || place.started_) continue;
     place.installed_.reset();
+    place.starting_ = {};
     place.failure_.clear();
     place.offered_ = Hash{};
   }
@@ -193,10 +216,11 @@ void LibraryKeeper::tend(OnDemandLaw& place) {
   }
   switch (place.stage_) {
     case idle:
-      if (!place.failure_.empty() && os::true_now() >= place.retry_at_) start(place);
+      if (place.failure_.empty() || os::true_now() < place.retry_at_) return;
+      if (try_to_start(place)) place.started_.reset();
       return;
     case wanted:
-      place.started_ = place.offered_ != Hash{} ? start(place) : nullptr;
+      if (place.offered_ != Hash{} && !try_to_start(place)) return;
       place.has_died_ = false;
       place.stage_ = place.started_ ? ready : idle;
       return;
@@ -209,16 +233,20 @@ void LibraryKeeper::tend(OnDemandLaw& place) {
   }
 }
 
-// Offers the library or withdraws it, by how that went.
-std::unique_ptr<OnDemandLaw::StartedLibrary> LibraryKeeper::start(OnDemandLaw& place) {
-  if (!place.installed_) return nullptr;
+// Returns whether the attempt is over. The library is then offered or withdrawn, by how that went.
+bool LibraryKeeper::try_to_start(OnDemandLaw& place) {
+  if (!place.installed_) return true;
   std::unique_lock lock{mutex_};
   const HostOptions options = options_;
   lock.unlock();
-  std::unique_ptr<OnDemandLaw::StartedLibrary> started;
   try {
-    started = std::make_unique<OnDemandLaw::StartedLibrary>(*group_, place.installed_->fingerprint,
-                                                            options);
+    if (!place.starting_.valid()) {
+      place.starting_ = group_->libraries_.library_for(place.installed_->fingerprint, options);
+      place.starting_for_ = options.type;
+    }
+    if (!is_ready(place.starting_)) return false;
+    place.started_ = std::make_unique<OnDemandLaw::StartedLibrary>(
+        place.starting_.get(), options.cycle, place.starting_for_);
     place.failure_.clear();
   } catch (const std::exception& error) {
     if (std::exchange(place.failure_, error.what()) != error.what()) {
@@ -226,9 +254,10 @@ std::unique_ptr<OnDemandLaw::StartedLibrary> LibraryKeeper::start(OnDemandLaw& p
     }
     place.retry_at_ = os::true_now() + retry_period;
   }
-  place.offered_ = started ? place.installed_->fingerprint : Hash{};
+  place.starting_ = {};
+  place.offered_ = place.started_ ? place.installed_->fingerprint : Hash{};
   needs_update_ = true;
-  return started;
+  return true;
 }
 
 }  // namespace tidal::law

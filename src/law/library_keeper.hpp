@@ -1,5 +1,5 @@
 // A replica's DISCON libraries. The thread that runs the cycle may not read a file or start a
-// process, so a second thread does that for it. That thread watches the folder of laws, takes up a
+// process, so a second thread does that for all the replicas of a group. That thread watches the folder of laws, takes up a
 // library when the replica wants it, and lets it go once the replica no longer does. A library that
 // no replica of the group wants has no process.
 //
@@ -39,8 +39,8 @@ class OnDemandLaw final : public RunningLaw {
   enum class LibraryStage : std::uint8_t { idle, wanted, ready, retired };
 
   struct StartedLibrary {
-    StartedLibrary(GroupLibraries& group, Hash fingerprint, const HostOptions& options)
-        : library(group, fingerprint, options), law(library, options.cycle), type(options.type) {}
+    StartedLibrary(std::shared_ptr<SharedLibrary> shared, Duration cycle, TypeTag its_type)
+        : library(std::move(shared)), law(library, cycle), type(its_type) {}
 
     TurbineLibrary library;
     LibraryLaw law;
@@ -69,17 +69,43 @@ class OnDemandLaw final : public RunningLaw {
 
   // Of the second thread.
   std::optional<InstalledLibrary> installed_;
+  StartingLibrary starting_;
+  TypeTag starting_for_{};
   std::string failure_;  // of the last start
   TrueTime retry_at_;
 };
 
+class LibraryKeeper;
+
+// The second thread of a group's keepers, which it must outlive. It gets the cores of the thread
+// that makes the first of them.
+class GroupKeeper {
+ public:
+  // `server` is the socket of a LibraryServer.
+  GroupKeeper(int server, std::size_t turbines) : libraries_(server, turbines) {}
+  ~GroupKeeper();
+
+ private:
+  friend class LibraryKeeper;
+
+  void add(LibraryKeeper& keeper);
+  void remove(LibraryKeeper& keeper);
+  void serve();
+
+  GroupLibraries libraries_;
+  std::mutex mutex_;  // guards `keepers_`, and is held while they are tended
+  std::vector<LibraryKeeper*> keepers_;
+  std::atomic<bool> is_closing_ = false;
+  os::Semaphore wake_;
+  std::thread thread_;
+};
+
 class LibraryKeeper {
  public:
-  // `group` must outlive it, and `owner` begins each line that it logs. Its
-  // thread gets the calling thread's cores.
-  LibraryKeeper(std::filesystem::path folder, GroupLibraries& group, HostOptions options,
+  // `owner` begins each line that it logs.
+  LibraryKeeper(std::filesystem::path folder, GroupKeeper& group, HostOptions options,
                 std::string owner);
-  ~LibraryKeeper();
+  ~LibraryKeeper() { group_->remove(*this); }
 
   // These three are for the cycle's thread. Call `update` between wakes. It returns whether the
   // fingerprints have changed.
@@ -89,16 +115,18 @@ class LibraryKeeper {
   void follow(const NodeConfig& unit);
 
  private:
+  friend class GroupKeeper;
+
   bool take_news();
-  void serve();
+  bool tend();
   void read_folder();
   void tend(OnDemandLaw& place);
-  std::unique_ptr<OnDemandLaw::StartedLibrary> start(OnDemandLaw& place);
+  bool try_to_start(OnDemandLaw& place);
 
   std::atomic<bool> needs_update_ = false;  // so that a replica with no library reads nothing else
   Bounded<OnDemandLaw*, limits::laws> in_use_;  // of the cycle's thread: those that were not idle
   std::filesystem::path folder_;
-  GroupLibraries* group_;
+  GroupKeeper* group_;
   std::mutex mutex_;  // guards `options_`. It is held only to copy them
   HostOptions options_;
   std::string owner_;
@@ -106,9 +134,6 @@ class LibraryKeeper {
   std::vector<HostedLaw> hosted_;
   std::filesystem::file_time_type folder_changed_;
   TrueTime next_reading_;
-  std::atomic<bool> closing_ = false;
-  os::Semaphore wake_;
-  std::thread thread_;
 };
 
 }  // namespace tidal::law

@@ -18,8 +18,8 @@ bool makes_first_call(HostedLibrary& host, HostUse use, const HostOptions& optio
 
 SharedLibrary::SharedLibrary(int server, Hash fingerprint, HostOptions options,
                              std::size_t turbines)
-    : server_(server), fingerprint_(fingerprint), options_(std::move(options)) {
-  if (turbines == 1) return;
+    : server_(server), fingerprint_(fingerprint), options_(std::move(options)), has_many_turbines_(turbines > 1) {
+  if (!has_many_turbines_) return;
   HostPointer host = std::make_unique<HostedLibrary>(server_, fingerprint_, options_);
   const bool works_alone = makes_first_call(*host, HostUse::alone, options_);
   const bool has_room = !host->is_crowded();
@@ -113,26 +113,36 @@ void SharedLibrary::keep_standbys() {
 
 // ---- GroupLibraries ----
 
-std::shared_ptr<SharedLibrary> GroupLibraries::library_for(Hash fingerprint,
-                                                           const HostOptions& options) {
-  std::unique_lock lock{mutex_};
+StartingLibrary GroupLibraries::library_for(Hash fingerprint, const HostOptions& options) {
   KnownLibrary& known = known_[{fingerprint, options.type}];
-  std::shared_ptr<SharedLibrary> started = known.started.lock();
-  if (started && !started->has_failed()) return started;
-  const bool is_first = !known.starting.valid();
-  if (is_first) {
-    known.starting = std::async(std::launch::deferred, [this, fingerprint, options] {
+  if (const auto started = known.started.lock(); started && !started->has_failed()) {
+    std::promise<std::shared_ptr<SharedLibrary>> ready;
+    ready.set_value(started);
+    return ready.get_future();
+  }
+  if (!known.starting.valid()) {
+    known.starting = std::async(std::launch::async, [this, fingerprint, options] {
       return std::make_shared<SharedLibrary>(server_, fingerprint, options, turbines_);
     });
   }
-  const auto starting = known.starting;
-  lock.unlock();
-  started.reset();
-  starting.wait();
-  lock.lock();
-  if (is_first) known.starting = {};
-  known.started = starting.get();
-  return starting.get();
+  return known.starting;
+}
+
+bool GroupLibraries::finish_starts() {
+  bool goes_on = false;
+  for (auto& [law, known] : known_) {
+    if (!known.starting.valid()) continue;
+    if (!is_ready(known.starting)) {
+      goes_on = true;
+      continue;
+    }
+    try {
+      known.started = std::exchange(known.starting, {}).get();
+    } catch (const std::exception&) {
+      known.started.reset();  // each turbine that asked for it is told why
+    }
+  }
+  return goes_on;
 }
 
 }  // namespace tidal::law

@@ -10,7 +10,6 @@
 #include <atomic>
 #include <future>
 #include <map>
-#include <mutex>
 #include <thread>
 
 #include "law/hosted_library.hpp"
@@ -28,6 +27,7 @@ class SharedLibrary {
   // False for a group of one, and for a library whose very first call a common host cannot make.
   // Each turbine must then start a host of its own, and the methods below have none to give.
   [[nodiscard]] bool is_shared() const { return is_shared_; }
+  [[nodiscard]] bool has_many_turbines() const { return has_many_turbines_; }
   [[nodiscard]] HostPointer start_host() const;
   [[nodiscard]] Hash identity() const { return identity_; }  // if it is shared
   // Whether the last attempt to start a standby failed, so that nobody should wait for one.
@@ -60,6 +60,7 @@ class SharedLibrary {
   Hash fingerprint_;
   HostOptions options_;
   Hash identity_{};
+  bool has_many_turbines_;
   bool is_shared_ = false;
   HostPointer common_;
   // One is for a suspect. The other is kept to replace the common host, which the suspect may just
@@ -72,23 +73,30 @@ class SharedLibrary {
   std::thread thread_;
 };
 
-// All of one group's. Each lives for as long as some turbine uses it.
+using StartingLibrary = std::shared_future<std::shared_ptr<SharedLibrary>>;
+
+inline bool is_ready(const StartingLibrary& library) {
+  return library.wait_for(0s) == std::future_status::ready;
+}
+
+// All of one group's. Each lives for as long as some turbine uses it. For one thread at a time.
 class GroupLibraries {
  public:
   GroupLibraries(int server, std::size_t turbines) : server_(server), turbines_(turbines) {}
 
-  // Starts it if need be, and throws if that fails. Threads that ask together share one attempt.
-  std::shared_ptr<SharedLibrary> library_for(Hash fingerprint, const HostOptions& options);
+  // A start may take seconds, and must not hold up another law's. Turbines share one attempt.
+  StartingLibrary library_for(Hash fingerprint, const HostOptions& options);
+  // Lets go of the starts that have ended, and returns whether any goes on.
+  bool finish_starts();
 
  private:
   struct KnownLibrary {
     std::weak_ptr<SharedLibrary> started;
-    std::shared_future<std::shared_ptr<SharedLibrary>> starting;
+    StartingLibrary starting;
   };
 
   int server_;
   std::size_t turbines_;
-  std::mutex mutex_;  // guards `known_`
   std::map<std::pair<Hash, TypeTag>, KnownLibrary> known_;
 };
 

@@ -8,7 +8,8 @@
 //   at length there again, with a quarter of its budget, if it was only slow
 //   alone     in a process that has run no other turbine. Only this one can find a fault
 //
-// A turbine whose call works only alone keeps that process. All three give the same bits, so
+// A turbine whose calls have lately been slow is put aside without an attempt, and gets only two
+// slow calls in a wake. One whose call works only alone keeps that process. All three give the same bits, so
 // replicas need not agree on where a call is made.
 #pragma once
 
@@ -19,7 +20,7 @@ namespace tidal::law {
 class TurbineLibrary final : public Discon {
  public:
   // Throws as a HostedLibrary does. No other method allocates.
-  TurbineLibrary(GroupLibraries& group, Hash fingerprint, const HostOptions& options);
+  explicit TurbineLibrary(std::shared_ptr<SharedLibrary> shared);
 
   [[nodiscard]] Hash identity() const override { return identity_; }
   DisconOutcome call(std::span<const DisconRecord> inputs,
@@ -41,6 +42,7 @@ class TurbineLibrary final : public Discon {
   DisconOutcome call_in_common(std::span<const DisconRecord> inputs,
                                std::span<DisconRecord> outputs);
   DisconOutcome call_alone(std::span<const DisconRecord> inputs, std::span<DisconRecord> outputs);
+  void note_speed_of(const HostedLibrary& host);
   DisconOutcome put_aside(CallAttempt next);
   DisconOutcome wait_for_a_host();
   DisconOutcome lose(std::string_view cause);
@@ -52,6 +54,8 @@ class TurbineLibrary final : public Discon {
   CallAttempt attempt_ = CallAttempt::briefly;  // of this wake's calls
   std::optional<CallAttempt> next_attempt_;     // set once one of them has been put aside
   bool has_answered_ = false;                   // in this wake
+  std::uint8_t slow_calls_ = 0;  // likewise
+  std::uint8_t calls_to_forgive_ = 0;  // that must be quick before it is tried among the others again
   bool needs_own_ = true;                       // beyond this wake
   bool has_met_lost_host_ = false;
   bool is_lost_ = false;

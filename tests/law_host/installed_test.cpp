@@ -283,7 +283,7 @@ struct Keeper : Served {
   }
   static std::vector<pid_t> children() { return children_of(getpid()); }
 
-  GroupLibraries group{server.socket(), 1};
+  GroupKeeper group{server.socket(), 1};
   LibraryKeeper keeper{laws, group, host_options, "test"};
   RunningLaw& law = *keeper.laws().front().law;
 };
@@ -317,6 +317,27 @@ TEST_F(Keeper, StepsALibraryThatItStartedAgainOnlyFromACheckpoint) {
   EXPECT_TRUE(law.step(reading(50)).lost);
   ASSERT_TRUE(law.restore(checkpoint_of(peer.law)));
   expect_same_steps(law, peer.law, 50, 100);
+}
+
+TEST_F(Served, OneThreadKeepsAGroupsLibrariesAndAHangingStartHoldsUpNoOther) {
+  const HostOptions options{.programs = programs, .start_up_budget = 1h};
+  const InstalledLibrary stuck = install("a", "none");
+  const InstalledLibrary sound = install("b", "other");
+  const CopiedLaw copy{server, stuck};
+  GroupKeeper group{server.socket(), 50};
+  std::deque<LibraryKeeper> keepers;
+  const int threads = std::stoi(status_of(getpid(), "Threads:"));
+  while (keepers.size() < 50) keepers.emplace_back(laws, group, options, "test");
+  EXPECT_LE(std::stoi(status_of(getpid(), "Threads:")), threads + 1);
+
+  kill(copy.its_template, SIGSTOP);
+  ASSERT_TRUE(comes_true([&] { return status_of(copy.its_template, "State:") == "T"; }));
+  ASSERT_EQ(keepers.back().laws()[1].fingerprint, sound.fingerprint);
+  EXPECT_FALSE(keepers.front().laws()[0].law->prepare());
+  EXPECT_TRUE(comes_true([&] { return keepers.back().laws()[1].law->prepare(); }));
+  EXPECT_FALSE(keepers.front().laws()[0].law->prepare());
+  kill(copy.its_template, SIGCONT);
+  EXPECT_TRUE(comes_true([&] { return keepers.front().laws()[0].law->prepare(); }));
 }
 
 TEST_F(Keeper, WithdrawsADamagedLibraryUntilItIsMended) {

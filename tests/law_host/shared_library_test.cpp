@@ -19,7 +19,7 @@ constexpr std::size_t group_size = 5;
 struct GroupedTurbine {
   GroupedTurbine(GroupLibraries& group, const InstalledLibrary& installed,
                  const HostOptions& options)
-      : library(group, installed.fingerprint, options), lone(installed.files(), options) {}
+      : library(group.library_for(installed.fingerprint, options).get()), lone(installed.files(), options) {}
 
   // One wake's attempt at the next step, which must change nothing if it is put aside.
   std::optional<LawStep> attempt() {
@@ -100,7 +100,7 @@ struct SharedHost : testing::Test {
   }
 
   pid_t common_host() {
-    return group.library_for(installed.fingerprint, options)->common()->process();
+    return group.library_for(installed.fingerprint, options).get()->common()->process();
   }
 
   static void become_a_controller() {
@@ -270,6 +270,22 @@ TEST_F(SharedHost, InRealTimeFinishesASlowCallInALaterWake) {
   EXPECT_FALSE(turbines.front().attempt());
   step_the_others();
   EXPECT_EQ(turbines.front().step().fault, LawFault::none);
+}
+
+TEST_F(SharedHost, InRealTimeLetsASlowTurbineMakeNoCallAmongTheOthersAndFewInALaterWake) {
+  if (!os::may_run_in_real_time()) GTEST_SKIP() << "it needs the right to real-time priority";
+  start("always_dawdles_long");
+  become_a_controller();
+  GroupedTurbine& slow = turbines.front();
+  slow.step_to(2);
+  const pid_t host = common_host();
+  kill(host, SIGSTOP);  // so that a call would be the end of it
+  EXPECT_FALSE(slow.attempt());
+  kill(host, SIGCONT);
+  EXPECT_FALSE(slow.law.step(reading(2)).is_put_aside);
+  EXPECT_FALSE(slow.law.step(reading(3)).is_put_aside);
+  EXPECT_TRUE(slow.law.step(reading(4)).is_put_aside);
+  EXPECT_EQ(common_host(), host);
 }
 
 TEST_F(SharedHost, InRealTimeIsGivenUpIfItIsPaused) {

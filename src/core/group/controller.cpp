@@ -146,6 +146,7 @@ Controller::Controller(const Controller& other)
       save_outcome_(other.save_outcome_),
       losing_records_(other.losing_records_),
       lane_load_(other.lane_load_),
+      last_law_(other.last_law_),
       found_corrupt_(other.found_corrupt_),
       earlier_branches_(other.earlier_branches_) {
   for (const HostedReplica& theirs : other.members_) {
@@ -344,10 +345,11 @@ bool Controller::serve_in_order(const Moment& moment) {
   return true;
 }
 
-// One that takes long ends the wake, since the next cycle's samples may have come meanwhile.
+// The first always has its turn. The others wait if the next cycle's samples are due.
 void Controller::serve_those_put_aside(const Moment& moment) {
   const auto now = [&] { return start_.watch != nullptr ? start_.watch->now() : moment.now; };
-  const LocalTime deadline = now() + longest_usual_turn(timetable_.timing);
+  const LocalTime deadline = std::max(now() + longest_usual_turn(timetable_.timing),
+      std::min(moment.now + longest_wake(timetable_.timing, 0), clock_.when(timetable_.start_of(cycle_ + 1, Slot::sample))));
   for (HostedReplica& member : members_) {
     if (member.awaits_law && now() < deadline) serve(member, moment);
   }
@@ -397,6 +399,7 @@ void Controller::serve(HostedReplica& member, const Moment& of_node) {
   const bool has_advanced = use(member, [&] {
     replica.set_losing_records(losing_records_);
     replica.set_lane_load(lane_load_);
+    if (members_.size() > 1) replica.share_law(last_law_);
     replica.advance(moment);
     if (replica.has_served()) has_new_votes_ |= std::exchange(member.served_in, cycle_) != cycle_;
     state = is_batch_closed_ || member.is_saving ? nullptr : replica.next_save();

@@ -184,6 +184,7 @@ class Controller {
   std::optional<bool> save_outcome_;
   bool losing_records_ = false;
   LaneLoad lane_load_;
+  Hash last_law_{};  // that any replica has shown; only a hint
   std::uint64_t units_losing_rows_ = 0;
   std::vector<NodeId> found_corrupt_;  // since the log was last taken
   BranchCounts earlier_branches_{};    // of replicas that are gone

@@ -30,6 +30,11 @@ void Replica::advance(const Moment& moment) {
   if (is_due && !std::exchange(has_served_, true)) serve(moment);
 }
 
+void Replica::share_law(Hash& of_neighbour) {
+  if (!follower_.has_state() && is_active()) laws().prepare(of_neighbour);
+  if (const Hash own = follower_.state().law.fingerprint; own != Hash{}) of_neighbour = own;
+}
+
 void Replica::keep_time(const Moment& moment) {
   const Timetable& timetable = topology_.timetable;
   // If all clocks have restarted, they have gone on from the resumption, and need no lead.

@@ -90,6 +90,9 @@ class Replica {
   [[nodiscard]] bool is_assigned() const { return is_assigned_; }
   [[nodiscard]] bool is_active() const { return is_assigned_ || learning_wakes_ > 0; }
   [[nodiscard]] bool has_served() const { return has_served_; }  // in this cycle
+  // A joiner with an empty disk learns its law only from a whole checkpoint, and would then fetch
+  // that again while a library starts. So it starts the one that a neighbour has last seen.
+  void share_law(Hash& of_neighbour);
   // Its law has put a step aside. It goes on with its service in a later wake.
   [[nodiscard]] bool awaits_law() const { return follower_.awaits_law() && is_active(); }
   [[nodiscard]] bool has_next_sample() const { return sample_.cycle == cycle_ + 1; }

@@ -88,10 +88,7 @@ bool emulate_cpuid(const siginfo_t& info, greg_t* registers) {
 
 void on_memory_fault(const siginfo_t& info, greg_t* registers) {
   const auto address = reinterpret_cast<std::uintptr_t>(info.si_addr);
-  if (info.si_code == SEGV_ACCERR && guard.pages->allow_write(address)) {
-    call_scratch.call_began_us = now_us();  // this time is the host's, and its pages are limited
-    return;
-  }
+  if (info.si_code == SEGV_ACCERR && guard.pages->allow_write(address)) return;
   if (emulate_cpuid(info, registers)) return;
   const bool overflowed = static_cast<std::uintptr_t>(registers[REG_RSP]) < stack_address + 256;
   abandon_call(overflowed ? "it overflowed its stack of 8 MiB" : "it used a bad address");

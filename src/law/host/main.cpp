@@ -214,7 +214,12 @@ HostAnswer check_state() {
 
 HostAnswer call_from_given_state() {
   if (check_state() != HostAnswer::done) return HostAnswer::refused;
-  if (!pages.apply(given_state())) return refuse("its state has too many pages to share a host");
+  constexpr std::size_t pages_saved_briefly = 4;  // in about a head start
+  const bool is_brief = mailbox->put_aside_after_us != 0;
+  if (!pages.apply(given_state(), is_brief ? pages_saved_briefly : SIZE_MAX)) {
+    return refuse("its state has too many pages for a shared host",
+                  is_brief ? HostAnswer::put_aside : HostAnswer::refused);
+  }
   put_inputs();
   *library_errno = 0;  // it is no part of the state, and many libraries test it without clearing it
   const HostAnswer answer = guarded_call(call_discon);

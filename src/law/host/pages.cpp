@@ -207,12 +207,12 @@ bool WrittenPages::is_difference(std::span<const std::uint64_t> words) const {
   return true;
 }
 
-bool WrittenPages::apply(std::span<const std::uint64_t> difference) {
+bool WrittenPages::apply(std::span<const std::uint64_t> difference, std::size_t most_new_pages) {
   for (std::size_t index = 0; !difference.empty();) {
     const auto run = std::bit_cast<WordRun>(difference.front());
     while (index < count_ && saved_[index].address + page_bytes <= run.address()) ++index;
     const bool is_saved = index < count_ && saved_[index].address <= run.address();
-    if (!is_saved && !allow_write(run.address())) return false;
+    if (!is_saved && (most_new_pages-- == 0 || !allow_write(run.address()))) return false;
     copy_words(&difference[1], run.words, at_address<std::uint64_t>(run.address()));
     difference = difference.subspan(1 + run.words);
   }

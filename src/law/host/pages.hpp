@@ -45,8 +45,9 @@ class WrittenPages {
   [[nodiscard]] std::optional<std::size_t> write_difference(std::span<std::uint64_t> room) const;
 
   [[nodiscard]] bool is_difference(std::span<const std::uint64_t> words) const;
-  // Returns false, with the work half done, if it may not write one of the pages.
-  [[nodiscard]] bool apply(std::span<const std::uint64_t> difference);
+  // Returns false, with the work half done, if it may not write one of the pages, or would have to
+  // save more than `most_new_pages`.
+  [[nodiscard]] bool apply(std::span<const std::uint64_t> difference, std::size_t most_new_pages);
   // `difference` must be what `write_difference` has just found.
   void undo(std::span<const std::uint64_t> difference) const;
 

@@ -26,7 +26,7 @@ namespace {
 using Libraries = std::map<TurbineId, law::LibraryKeeper>;
 
 // A call that is late holds up no other controller, so its budget can leave much slack.
-Libraries libraries_for(const ControllerArgs& args, law::GroupLibraries& group) {
+Libraries libraries_for(const ControllerArgs& args, law::GroupKeeper& group) {
   Libraries libraries;
   for (const NodeConfig& unit : args.node.units) {
     const Timing& timing = unit.timetable.timing;
@@ -275,7 +275,7 @@ void run_controller(const ChildContext& context) {
   limit_real_time_runs(std::max<Duration>(25 * first.node.timing().cycle, 250ms));
   installed_laws();  // fingerprints them now, under a guard of its own
   const LawGuard guard{law_budget(first.node.timing().slot)};
-  law::GroupLibraries shared{inherited::libraries,
+  law::GroupKeeper shared{inherited::libraries,
                              static_cast<std::size_t>(first.node.units.front().group.size)};
   Libraries libraries = libraries_for(first, shared);
   // A corrupted controller is replaced by a new incarnation, in the same process.
