@@ -238,6 +238,8 @@ void Gateway::read(const Delivery& delivery, LocalTime arrived, SilentNetworks s
     if (!view_.is_of_own_type(from, delivery.incarnation)) return;
     view_.observe(from.unit, signals->latest);
     if (signal_listener_) signal_listener_(from.unit, *signals);
+  } else if (const auto* part = std::get_if<RecordingPart>(&delivery.message)) {
+    if (part_listener_) part_listener_(from.unit, *part);
   } else if (const auto* answer = std::get_if<Answer>(&delivery.message)) {
     view_.observe(delivery.from.unit, answer->newest, arrived, answer->outcome == Outcome::on_disk,
                   arrived - send_times_.note(delivery, arrived));
@@ -329,7 +331,7 @@ void Gateway::bear_witness(NodeId replica, const Report& report, LocalTime now) 
                           report.configuration.since, report.ancestry};
   if (is_deciding(report)) witness_.on_decided(turbine, state);
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    if (!view_.is_fresh(view_.replica(turbine, index), now)) witness_.on_silence(turbine);
+    if (view_.fresh_gist(turbine, index, now) == nullptr) witness_.on_silence(turbine);
   }
   // A unit that has lost its majority latches a stop, and only a replica that is left can say so.
   if (is_deciding(report) || report.sample.cycle >= view_.turbine(turbine, now).sample.cycle) {

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
-
 #include "config/describe.hpp"
 #include "gateway/http/fields.hpp"
 #include "gateway/http/known_parameters.hpp"
@@ -25,16 +23,6 @@ AlarmQuery::Show parse_show(const std::string& word) {
   if (word == "shelved") return AlarmQuery::Show::shelved;
   if (word == "all") return AlarmQuery::Show::all;
   throw InputError("show must be current, shelved or all");
-}
-
-// An id like 7-51234 is a turbine, and the cycle in which it stopped.
-std::optional<std::pair<TurbineId, Cycle>> parse_stop(std::string_view id) {
-  const char* end = id.data() + id.size();
-  std::pair<TurbineId, Cycle> stop;
-  const auto first = std::from_chars(id.data(), end, stop.first);
-  if (first.ec != std::errc{} || first.ptr == end || *first.ptr != '-') return std::nullopt;
-  const auto second = std::from_chars(first.ptr + 1, end, stop.second.value);
-  return second.ec == std::errc{} && second.ptr == end ? std::optional{stop} : std::nullopt;
 }
 
 HttpResponse no_such_stop() {
@@ -81,29 +69,37 @@ void MonitoringRoutes::describe_schedule() {
 }
 
 void MonitoringRoutes::get_cycles(const Call& call) const {
-  Cycles cycles{array_.cycle_length(), array_.cycles(call.now),
-                array_.known_stops(every_turbine(array_.turbines()), call.now)};
+  monitoring_.cycle_reads().answer("cycles", call.respond, [this](LocalTime now) {
+    return json_response(to_json(cycles_at(now)));
+  });
+}
+
+Cycles MonitoringRoutes::cycles_at(LocalTime now) const {
+  Cycles cycles{array_.cycle_length(), array_.cycles(now),
+                array_.known_stops(every_turbine(array_.turbines()), now)};
   cycles.horizon_cycles = array_.horizon_cycles();
   for (const TurbineId turbine : array_.numbers().in_service()) {
     const auto is_heard = [&](ReplicaIndex index) {
-      return array_.is_fresh(array_.replica(turbine, index), call.now) &&
+      return array_.fresh_gist(turbine, index, now) != nullptr &&
              monitoring_.check_that_it_answers(NodeId::replica(turbine, index));
     };
     // It takes two replicas' answers to know that an order is saved.
     const std::array heard{is_heard(0), is_heard(1), is_heard(2)};
     if (std::ranges::count(heard, true) < 2) cycles.unheard.push_back(turbine);
   }
-  call.respond(json_response(to_json(cycles)));
+  return cycles;
 }
 
 void MonitoringRoutes::get_summary(const Call& call) const {
-  call.respond(json_response(to_json(array_.summary(call.now))));
+  monitoring_.reads().answer("summary", call.respond, [this](LocalTime now) {
+    return json_response(to_json(array_.summary(now)));
+  });
 }
 
 void MonitoringRoutes::get_status(const Call& call) {
-  HttpResponse response = json_response({});
-  response.body = status_.json(call.now, monitoring_.networks());
-  call.respond(std::move(response));
+  monitoring_.reads().answer("status", call.respond, [this](LocalTime now) {
+    return json_response_of(status_.json(now, monitoring_.networks()));
+  });
 }
 
 void MonitoringRoutes::get_turbine(const Call& call) const {
@@ -120,7 +116,9 @@ void MonitoringRoutes::get_turbine(const Call& call) const {
 }
 
 void MonitoringRoutes::get_cluster(const Call& call) const {
-  call.respond(json_response(monitoring_.cluster_json()));
+  monitoring_.reads().answer("cluster", call.respond, [this](LocalTime) {
+    return json_response(monitoring_.cluster_json());
+  });
 }
 
 void MonitoringRoutes::get_names(const Call& call) const {
@@ -262,10 +260,10 @@ void MonitoringRoutes::get_stops(const Call& call) {
 void MonitoringRoutes::get_stop(const Call& call) {
   const std::string format = call.text("format").value_or("json");
   if (format != "json" && format != "csv") throw InputError("format must be json or csv");
-  const auto id = parse_stop(call.path.at("stop"));
+  const auto id = recording::parse_recording_id(call.path.at("stop"));
   if (!id) return call.respond(no_such_stop());
   answer_from_history(call, [id = *id, format, now = monitoring_.clocks()](History& history) {
-    const History::Json stop = history.stop(id.first, id.second, now);
+    const History::Json stop = history.stop(id.turbine, id.cycle, now);
     if (stop.is_null()) return no_such_stop();
     if (format == "json") return json_response(stop.dump());
     return text_response("text/csv", recording_csv(whole_recording(stop)));
