@@ -38,6 +38,8 @@ constexpr Duration shared_patience = 100ms;
 // A stall of the machine can be booked as processor time. However long, it counts as one check.
 Duration check_period(Duration budget) { return std::min<Duration>(budget / 16, 10ms); }
 
+bool is_alone(HostUse use) { return use == HostUse::alone || use == HostUse::alone_in_turns; }
+
 std::vector<std::string> lines_of(std::span<const char> text) {
   std::vector<std::string> lines;
   for (std::string_view rest{text.data(), strnlen(text.data(), text.size())}; !rest.empty();) {
@@ -83,7 +85,7 @@ bool HostedLibrary::HostProcess::raise_to(int priority) const {
 HostedLibrary::HostedLibrary(const LawFiles& files, const HostOptions& options)
     : options_(options) {
   spawn(files, open_mailbox(files.fingerprint()));
-  lost_ = !await_answer(options.start_up_budget, options.patience);
+  await_answer(options.start_up_budget, options.patience);
   require_started();
 }
 
@@ -208,31 +210,34 @@ void HostedLibrary::put_records(std::span<const DisconRecord> inputs,
   }
 }
 
-// Returns false if the host is gone.
-bool HostedLibrary::await_answer(Duration budget, Duration patience) {
+// Ends with the request answered, the host lost, or the request unfinished at `turn_ends`.
+void HostedLibrary::await_answer(Duration budget, Duration patience, TrueTime turn_ends) {
   const Duration period = check_period(budget);
   const timespec limit{0, period.count()};
   std::optional<Duration> used_before;
-  Duration charged{};
   mailbox_->caller_sleeps = 1;
-  for (Duration idle{}; idle < patience;) {
+  while (idle_ < patience) {
     if (core_) wake_other_side(*mailbox_);
     sleep_during_turn(*mailbox_, turn_, &limit);
-    if (mailbox_->turn == turn_ + 1) return true;
-    if (has_ended()) return false;
-    if (const std::uint32_t turn = mailbox_->turn; turn != turn_ && turn != turn_ + 1) break;
+    const std::uint32_t turn = mailbox_->turn;
+    is_unfinished_ = turn == turn_;
+    if (turn == turn_ + 1) return;
+    if (turn != turn_ || has_ended()) break;
     const Duration used = os::cpu_time_of(process_.id);
     const Duration progress = used - std::exchange(used_before, used).value_or(used);
-    idle = progress > 0ns ? 0ns : idle + period;
-    charged += std::min(progress, period);
-    if (charged < budget) continue;
+    idle_ = progress > 0ns ? 0ns : idle_ + period;
+    charged_ += std::min(progress, period);
     // A library that has damaged its host may keep that from answering even so.
-    if (charged > 2 * budget + 100ms) break;
-    mailbox_->overdue_request = turn_;
-    process_.signal(overdue_signal);
+    if (charged_ > 2 * budget + 100ms) break;
+    if (charged_ >= budget) {
+      mailbox_->overdue_request = turn_;
+      process_.signal(overdue_signal);
+    }
+    if (os::true_now() >= turn_ends) return;
   }
   process_.signal(SIGKILL);
-  return false;
+  is_unfinished_ = false;
+  lost_ = true;
 }
 
 void HostedLibrary::follow_caller() {
@@ -249,27 +254,36 @@ void HostedLibrary::follow_caller() {
 
 // In real time the host outranks its caller on one core, so it has answered by the time that the
 // wake returns, as if it were a function. If not, it has paused, and goes on below all replicas.
-bool HostedLibrary::exchange(HostTask task, Bytes state, HostUse use) {
+void HostedLibrary::exchange(HostTask task, Bytes state, HostUse use) {
   follow_caller();
   const auto head_start_us = core_ ? static_cast<std::uint32_t>(options_.head_start / 1us) : 0;
   mailbox_->pause_period_us = use == HostUse::briefly ? 0 : head_start_us;
   mailbox_->put_aside_after_us = use == HostUse::briefly ? head_start_us : 0;
-  mailbox_->is_shared = use == HostUse::alone ? 0 : 1;
+  mailbox_->is_shared = is_alone(use) ? 0 : 1;
   mailbox_->task = task;
   mailbox_->state_words = static_cast<std::uint32_t>(state.size() / sizeof(std::uint64_t));
   std::ranges::copy(state, std::as_writable_bytes(std::span{mailbox_->state}).begin());
   mailbox_->caller_sleeps.store(0, std::memory_order_relaxed);
   mailbox_->turn = turn_ += 2;
   wake_other_side(*mailbox_);
-  const bool has_answered = mailbox_->turn == turn_ + 1;
-  was_slow_ = core_ && !has_answered;
-  if (has_answered) return true;
+  was_slow_ = false;
+  if (mailbox_->turn == turn_ + 1) return;
   if (core_) process_.raise_to(os::late_law_priority);
-  // A shared host's group is waiting, and a call that fails there is made again alone.
-  lost_ = core_ && use != HostUse::alone ? !await_answer(options_.call_budget / 4, shared_patience)
-                                         : !await_answer(options_.call_budget, options_.patience);
-  if (core_ && !lost_) process_.raise_to(priority_);
-  return !lost_;
+  charged_ = idle_ = {};
+  go_on(use);
+}
+
+void HostedLibrary::go_on(HostUse use) {
+  const Duration budget = options_.call_budget;
+  was_slow_ = core_.has_value();
+  if (!core_ || use == HostUse::alone) {
+    await_answer(budget, options_.patience);
+  } else if (use == HostUse::alone_in_turns) {
+    await_answer(budget, options_.patience, os::true_now() + budget * 5 / 4);
+  } else {  // its group is waiting, and a call that fails here is made again alone
+    await_answer(budget / 4, shared_patience);
+  }
+  if (core_ && !lost_ && !is_unfinished_) process_.raise_to(priority_);
 }
 
 DisconOutcome HostedLibrary::outcome() {
@@ -296,30 +310,39 @@ DisconOutcome HostedLibrary::call(std::span<const DisconRecord> inputs,
 DisconOutcome HostedLibrary::call(LibraryState& state, HostUse use,
                                   std::span<const DisconRecord> inputs,
                                   std::span<DisconRecord> outputs) {
-  const bool is_alone = use == HostUse::alone;
-  if (!lost_) put_records(inputs, outputs);
-  const bool has_answered = !lost_ && exchange(HostTask::call, state.bytes(), use);
+  const Hash call = use == HostUse::alone_in_turns
+                        ? hash_of(std::array{state.sum(), hash_bytes(as_bytes(inputs))})
+                        : Hash{};
+  const bool is_resumed = is_unfinished_ && call == last_call_;
+  if (is_unfinished_) {
+    follow_caller();
+    go_on(use);
+  }
+  if (!lost_ && !is_unfinished_ && !is_resumed) {
+    last_call_ = call;
+    put_records(inputs, outputs);
+    exchange(HostTask::call, state.bytes(), use);
+  }
+  if (is_unfinished_) return {.is_put_aside = true};
   is_crowded_ = mailbox_->is_crowded != 0;
   // Alone, it refuses only a state that no call has made, which is no fault of the library.
-  lost_ = !has_answered || (is_alone && mailbox_->answer == HostAnswer::refused);
+  if (is_alone(use) && mailbox_->answer == HostAnswer::refused) lost_ = true;
   if (!lost_ && mailbox_->answer == HostAnswer::done) {
     const std::size_t words = std::min<std::size_t>(mailbox_->state_words, mailbox_->state.size());
     state.assign(as_bytes(std::span{mailbox_->state}.first(words)));
     for (std::size_t index = inputs.size(); DisconRecord & each : outputs) {
       each.value = mailbox_->records[index++].value;
     }
-  } else if (is_alone) {
+  } else if (is_alone(use)) {
     state.assign({});
   }
   return outcome();
 }
 
 bool HostedLibrary::restore(Bytes state) {
-  if (lost_ || !LibraryState::fits(state) ||
-      !exchange(HostTask::check_state, state, HostUse::alone) ||
-      mailbox_->answer != HostAnswer::done) {
-    return false;
-  }
+  if (lost_ || !LibraryState::fits(state)) return false;
+  exchange(HostTask::check_state, state, HostUse::alone);
+  if (lost_ || mailbox_->answer != HostAnswer::done) return false;
   state_.assign(state);
   return true;
 }

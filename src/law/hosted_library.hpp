@@ -72,6 +72,9 @@ struct CallCost {
 // A host that has once been shared cannot be used alone again.
 enum class HostUse : std::uint8_t {
   alone,
+  // As `alone`. In real time, a request that holds its caller for much over the budget is left
+  // paused and put aside, and goes on when the same call is made again.
+  alone_in_turns,
   shared,   // a call also fails if it writes outside its state, or to too many pages
   briefly,  // as `shared`. In real time, a call is put aside soon after its head start
 };
@@ -107,7 +110,9 @@ class HostedLibrary final : public Discon {
   [[nodiscard]] bool is_crowded() const {
     return is_crowded_;
   }  // so no shared call may write a new page
-  [[nodiscard]] bool was_slow() const { return was_slow_; }  // the last call outlasted its head start
+  [[nodiscard]] bool was_slow() const {
+    return was_slow_;
+  }  // the last call outlasted its head start
   [[nodiscard]] CallCost cost() const;
   [[nodiscard]] pid_t process() const { return process_.id; }
   [[nodiscard]] bool processor_is_hidden() const;
@@ -137,9 +142,10 @@ class HostedLibrary final : public Discon {
   void require_started();
   void spawn(const LawFiles& files, const os::Descriptor& mailbox);
   void put_records(std::span<const DisconRecord> inputs, std::span<const DisconRecord> outputs);
-  bool await_answer(Duration budget, Duration patience);
+  void await_answer(Duration budget, Duration patience, TrueTime turn_ends = TrueTime::max());
+  void go_on(HostUse use);
   void follow_caller();
-  bool exchange(HostTask task, Bytes state, HostUse use);
+  void exchange(HostTask task, Bytes state, HostUse use);
   DisconOutcome outcome();
 
   HostOptions options_;
@@ -151,6 +157,10 @@ class HostedLibrary final : public Discon {
   bool lost_ = false;
   bool is_crowded_ = false;
   bool was_slow_ = false;
+  bool is_unfinished_ = false;  // the last request is neither answered nor lost
+  Hash last_call_{};            // of its state and inputs, if it was made in turns
+  Duration charged_{};          // to the last request's budget
+  Duration idle_{};             // since the host last made progress with it
   bool is_to_raise_ = false;
   int priority_ = 0;
   std::optional<os::Core> core_;  // once it runs in real time

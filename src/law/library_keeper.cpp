@@ -120,8 +120,8 @@ void LibraryKeeper::follow(const NodeConfig& unit) {
 
 // ---- The second thread ----
 
-LibraryKeeper::LibraryKeeper(std::filesystem::path folder, GroupKeeper& group,
-                             HostOptions options, std::string owner)
+LibraryKeeper::LibraryKeeper(std::filesystem::path folder, GroupKeeper& group, HostOptions options,
+                             std::string owner)
     : folder_(std::move(folder)),
       group_(&group),
       options_(std::move(options)),

@@ -1,7 +1,7 @@
 // A replica's DISCON libraries. The thread that runs the cycle may not read a file or start a
-// process, so a second thread does that for all the replicas of a group. That thread watches the folder of laws, takes up a
-// library when the replica wants it, and lets it go once the replica no longer does. A library that
-// no replica of the group wants has no process.
+// process, so a second thread does that for all the replicas of a group. That thread watches the
+// folder of laws, takes up a library when the replica wants it, and lets it go once the replica no
+// longer does. A library that no replica of the group wants has no process.
 //
 // One that cannot be started is withdrawn, and tried again now and then. Meanwhile the replica
 // lacks that law, and says so in its reports.

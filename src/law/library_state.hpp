@@ -13,6 +13,7 @@ namespace tidal::law {
 class LibraryState {
  public:
   [[nodiscard]] Bytes bytes() const { return {room_.get(), size_}; }
+  [[nodiscard]] Hash sum() const { return sum_; }
   [[nodiscard]] bool is_intact() const { return hash_bytes(bytes()) == sum_; }
 
   [[nodiscard]] static bool fits(Bytes state) {

@@ -18,7 +18,10 @@ bool makes_first_call(HostedLibrary& host, HostUse use, const HostOptions& optio
 
 SharedLibrary::SharedLibrary(int server, Hash fingerprint, HostOptions options,
                              std::size_t turbines)
-    : server_(server), fingerprint_(fingerprint), options_(std::move(options)), has_many_turbines_(turbines > 1) {
+    : server_(server),
+      fingerprint_(fingerprint),
+      options_(std::move(options)),
+      has_many_turbines_(turbines > 1) {
   if (!has_many_turbines_) return;
   HostPointer host = std::make_unique<HostedLibrary>(server_, fingerprint_, options_);
   const bool works_alone = makes_first_call(*host, HostUse::alone, options_);

@@ -47,8 +47,10 @@ DisconOutcome TurbineLibrary::call_alone(std::span<const DisconRecord> inputs,
                                          std::span<DisconRecord> outputs) {
   if (!own_) own_ = shared_->take_standby();
   if (!own_) return wait_for_a_host();
-  const DisconOutcome outcome = own_->call(state_, HostUse::alone, inputs, outputs);
+  const HostUse use = shared_->has_many_turbines() ? HostUse::alone_in_turns : HostUse::alone;
+  const DisconOutcome outcome = own_->call(state_, use, inputs, outputs);
   note_speed_of(*own_);
+  if (outcome.is_put_aside) return put_aside(CallAttempt::alone);
   if (outcome.lost) return lose(outcome.cause);
   if (outcome.fault != LawFault::none) needs_own_ = false;
   return outcome;

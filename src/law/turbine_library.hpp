@@ -9,8 +9,8 @@
 //   alone     in a process that has run no other turbine. Only this one can find a fault
 //
 // A turbine whose calls have lately been slow is put aside without an attempt, and gets only two
-// slow calls in a wake. One whose call works only alone keeps that process. All three give the same bits, so
-// replicas need not agree on where a call is made.
+// slow calls in a wake. One whose call works only alone keeps that process. All three give the same
+// bits, so replicas need not agree on where a call is made.
 #pragma once
 
 #include "law/shared_library.hpp"
@@ -54,9 +54,10 @@ class TurbineLibrary final : public Discon {
   CallAttempt attempt_ = CallAttempt::briefly;  // of this wake's calls
   std::optional<CallAttempt> next_attempt_;     // set once one of them has been put aside
   bool has_answered_ = false;                   // in this wake
-  std::uint8_t slow_calls_ = 0;  // likewise
-  std::uint8_t calls_to_forgive_ = 0;  // that must be quick before it is tried among the others again
-  bool needs_own_ = true;                       // beyond this wake
+  std::uint8_t slow_calls_ = 0;                 // likewise
+  std::uint8_t calls_to_forgive_ =
+      0;                   // that must be quick before it is tried among the others again
+  bool needs_own_ = true;  // beyond this wake
   bool has_met_lost_host_ = false;
   bool is_lost_ = false;
 };

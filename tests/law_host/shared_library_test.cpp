@@ -19,7 +19,8 @@ constexpr std::size_t group_size = 5;
 struct GroupedTurbine {
   GroupedTurbine(GroupLibraries& group, const InstalledLibrary& installed,
                  const HostOptions& options)
-      : library(group.library_for(installed.fingerprint, options).get()), lone(installed.files(), options) {}
+      : library(group.library_for(installed.fingerprint, options).get()),
+        lone(installed.files(), options) {}
 
   // One wake's attempt at the next step, which must change nothing if it is put aside.
   std::optional<LawStep> attempt() {
@@ -286,6 +287,30 @@ TEST_F(SharedHost, InRealTimeLetsASlowTurbineMakeNoCallAmongTheOthersAndFewInALa
   EXPECT_FALSE(slow.law.step(reading(3)).is_put_aside);
   EXPECT_TRUE(slow.law.step(reading(4)).is_put_aside);
   EXPECT_EQ(common_host(), host);
+}
+
+TEST_F(SharedHost, InRealTimeWaitsForATurbinesOwnProcessOnlyInTurns) {
+  if (!os::may_run_in_real_time()) GTEST_SKIP() << "it needs the right to real-time priority";
+  const HostOptions quick{.programs = programs, .call_budget = 50ms, .patience = 1h};
+  const LawFiles files = install("mine", "keeps_addresses").files();
+  HostedLibrary paused{files, quick};
+  HostedLibrary lone{files, options};
+  paused.run_in_real_time();
+  become_a_controller();
+  LibraryState state;
+  const auto is_put_aside = [&](const DisconInputs& records) {
+    return paused.call(state, HostUse::alone_in_turns, records, {}).is_put_aside;
+  };
+  // In the second round, the caller gives up the paused call for another.
+  for (const std::uint32_t calls : {1, 2}) {
+    kill(paused.process(), SIGSTOP);
+    EXPECT_TRUE(is_put_aside(start_up_records(quick.ratings, quick.cycle, 1)));
+    kill(paused.process(), SIGCONT);
+    const DisconInputs records = start_up_records(quick.ratings, quick.cycle, calls);
+    while (is_put_aside(records)) continue;
+    lone.call(records, {});
+    EXPECT_TRUE(std::ranges::equal(state.bytes(), lone.state()));
+  }
 }
 
 TEST_F(SharedHost, InRealTimeIsGivenUpIfItIsPaused) {

@@ -348,8 +348,10 @@ bool Controller::serve_in_order(const Moment& moment) {
 // The first always has its turn. The others wait if the next cycle's samples are due.
 void Controller::serve_those_put_aside(const Moment& moment) {
   const auto now = [&] { return start_.watch != nullptr ? start_.watch->now() : moment.now; };
-  const LocalTime deadline = std::max(now() + longest_usual_turn(timetable_.timing),
-      std::min(moment.now + longest_wake(timetable_.timing, 0), clock_.when(timetable_.start_of(cycle_ + 1, Slot::sample))));
+  const LocalTime deadline =
+      std::max(now() + longest_usual_turn(timetable_.timing),
+               std::min(moment.now + longest_wake(timetable_.timing, 0),
+                        clock_.when(timetable_.start_of(cycle_ + 1, Slot::sample))));
   for (HostedReplica& member : members_) {
     if (member.awaits_law && now() < deadline) serve(member, moment);
   }

@@ -33,8 +33,7 @@ int* library_errno = nullptr;
 void end_if_damaged() {
   constexpr std::size_t scrubbed_pages = 2;  // so that a pass over ROSCO takes ten seconds
   pages.prefetch();
-  if (!scrubber.are_next_intact(pages, scrubbed_pages) || !pages.are_clean())
-    end_process();
+  if (!scrubber.are_next_intact(pages, scrubbed_pages) || !pages.are_clean()) end_process();
 }
 
 // A group's calls follow each other within microseconds, so the first of them checks for all.

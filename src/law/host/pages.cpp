@@ -71,7 +71,8 @@ using PageChanges = std::array<std::uint32_t, page_bytes / sizeof(std::uint64_t)
       __builtin_prefetch(later_page + first + line * line_words, 0, 1);
     }
     const bool is_zero = used_lines % (1 << lines_per_block) == 0 && is_zero_block(page + first);
-    changes[block] = is_zero ? 0 : static_cast<std::uint32_t>(changes_in(page + first, copy + first));
+    changes[block] =
+        is_zero ? 0 : static_cast<std::uint32_t>(changes_in(page + first, copy + first));
   }
 }
 

@@ -276,7 +276,7 @@ void run_controller(const ChildContext& context) {
   installed_laws();  // fingerprints them now, under a guard of its own
   const LawGuard guard{law_budget(first.node.timing().slot)};
   law::GroupKeeper shared{inherited::libraries,
-                             static_cast<std::size_t>(first.node.units.front().group.size)};
+                          static_cast<std::size_t>(first.node.units.front().group.size)};
   Libraries libraries = libraries_for(first, shared);
   // A corrupted controller is replaced by a new incarnation, in the same process.
   while (!termination_requested()) {
