@@ -60,6 +60,55 @@ A call that was only slow is made again in the shared host with a quarter of its
 **Why the probe lost its host.** This is from reading it, and was not reproduced. Its tick could end a call while the handler of a page fault was saving a page. The page was then listed but still read-only.
 Putting it back faulted outside any call, which ends the process. The tick is now blocked in that handler. A lost host is also harmless now: a standby takes over, and the call that was running is made again alone.
 
+## Slow turbines
+
+The first form held against crashes and hangs, but not against calls that were slow and still worked. These are drills of one group of 50 on a busy machine, in which 20 turbines misbehave from one cycle on.
+The figures are the cycles that the other 30 missed together, from one run each.
+
+| The 20 | First form | Slow turbines go last without an attempt, with two slow calls in a wake | Also, their own process is waited for in turns |
+|---|---|---|---|
+| take 300 µs for each call | 3 in a row each | 0 | not run |
+| leak a page in each call | 451, up to 6 in a row | 579, up to 5 in a row | 61, up to 2 in a row |
+| misbehave in 20 different ways | 150 | not run | 120, up to 2 in a row |
+| hang | 0 | not run | 0 |
+
+We guessed that the leakers' catching up, 32 steps in a turn, was the cause, and the middle column shows that it was not the only one. A fresh process that is given a state of hundreds of pages takes many milliseconds to save them,
+and that work cannot be abandoned like a call. The host already pauses until its caller wakes it. So the caller now simply stops waking it after a turn, and goes on in a later wake.
+**What is left is not explained,** and is within P4. One further run of the last two rows, beside other real-time tests on the same cores, missed thousands of cycles, also before the fault began.
+
+## Speed
+
+`tidal-law-bench` makes the calls of 50 turbines in real time, cold at first. The profiles are of 300 turbines in a drill. The machine's load was 60 to 130 throughout, so only differences within a row mean much.
+
+| Change | Before | After | |
+|---|---|---|---|
+| Scan in blocks of 256 bytes, with AVX2 | 2.1 µs for a hot scan | 1.2 | A whole call: 9.0 to 12.1 µs, and then 8.4 to 10.6 |
+| Visit only the libraries in use between wakes | 0.7 µs in the profile | 0.2 | The second profile was a third lower throughout |
+| Fetch the state shortly before its step | 3.0 µs of hashing and preparing | 2.0 | Likewise, so the gain is not shown |
+| The host at its caller's priority, and a yield | 8.4 to 10.6 µs | 8.6 to 11.1 | Not kept |
+
+A replica's cycle under ROSCO then takes about 20 µs in the quieter profile. ROSCO and its libraries take 1.2 of them, since they stay hot. The two switches of process take about 5, and the scan 1.2. About 9 are the controller's work under any law.
+So what is left to gain is the switches. A batch would save them, but each step would be taken twice, and the mailbox would hold other turbines' states while the library runs. It is not built.
+
+## Rejoining
+
+Fifty replicas with a checkpoint of 9 kB took 5.4 s to rejoin in the simulator, where the links' budget should allow 1.5. A trace showed that each fetched its checkpoint two or three times.
+A joiner with an empty disk learns its law only from a whole checkpoint, which it then refuses because that library has not started. Each did so in turn, and kept the link meanwhile.
+
+| Variant; ms at p99 | ROSCO | 9 kB |
+|---|---|---|
+| As it was | 1,152 | 5,421 |
+| Ask for the parts forwards and backwards in turn, so that none is sent twice | 1,081 | 5,781 |
+| Keep the refused checkpoint, and ask for only one part again | 1,282 | 4,022 |
+| **A joiner starts the law that a neighbour has last seen** (chosen) | 522 | 2,902 |
+| That, and begin each request two parts further on | 522 | 2,902 |
+
+So a large checkpoint still misses the 2 s: see [BULKY-1](bugs/bulky-1.md).
+
+## One thread
+
+Each replica had a thread that watched the folder of laws, so 10,000 turbines needed 30,000 threads, and ran a machine out of process ids. A group now has one. It only polls a library's start, which may take seconds.
+
 ## Tests that changed
 
 | Was | Is |

@@ -4,14 +4,15 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-50 are open. Of those, 4 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+51 are open. Of those, 4 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
-## Open: tried, and not fixed in full (41)
+## Open: tried, and not fixed in full (42)
 
 **Starting, moving and maintaining**
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3, LISTED-38](noise-3.md))
 
 **Found since the audit**
+- A group whose library keeps 8 KiB for each turbine takes over 2 s to rejoin ([BULKY-1](bulky-1.md))
 - A gateway that saw a stop only during an outage later holds or switches off turbines that lost nothing ([CUTS-2](cuts-2.md))
 - A gateway's very old disk can hold a turbine that has lost nothing ([HOLD-4, LISTED-41](hold-4.md))
 - A returning gateway switches a turbine off for a trip that was dealt with ([LATCH-4](latch-4.md))

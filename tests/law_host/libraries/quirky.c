@@ -218,6 +218,7 @@ static void at_each_call(float* records) {
   if (is("fills_a_ring") && calls % 6 == 0) table[calls / 6 % atoi(path)] = 1;
   for (int index = 0; is("plods") && index < 200000; ++index) table[0] = table[0] * 3 + 1;
   for (int index = 0; is("always_dawdles_long") && index < 1000000; ++index) table[0] *= 3;
+  for (int index = is("keeps_words") ? atoi(path) : 0; index-- > 0;) table[index] = 1;
   if (is("leaks")) kept[0] = malloc(100000);
   if (is("never_pitches")) records[PITCH_DEMAND_RAD] = 0;
   if (is("wants_everything")) records[PITCH_DEMAND_RAD] = -1, records[TORQUE_DEMAND_NM] = 1e9F;
