@@ -15,6 +15,8 @@
 #include "law/host/layout.hpp"
 #include "law/mailbox.hpp"
 
+#include "os/cycle_thread.hpp"
+
 namespace tidal::law {
 namespace {
 
@@ -248,7 +250,7 @@ void HostedLibrary::follow_caller() {
     if (std::exchange(priority_, wanted) != wanted && process_.raise_to(wanted)) core_ = -1;
   }
   if (!core_) return;
-  const os::Core here = sched_getcpu();
+  const os::Core here = os::hold_core();
   if (std::exchange(*core_, here) != here && !has_ended()) os::pin_to(here, process_.id);
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/wire/header.hpp"
 #include "lab/scenario/scenario.hpp"
 #include "lab/sim/trace.hpp"
 
@@ -15,6 +16,8 @@ constexpr std::size_t gateway_socket_datagrams = 8192;
 
 constexpr std::uint32_t most_idle_turns = 100;
 
+LocalTime on_machine(TrueTime time) { return LocalTime{time.time_since_epoch()}; }
+
 }  // namespace
 
 SimulatedProcess::SimulatedProcess(Environment& env, Instance id)
@@ -23,15 +26,13 @@ SimulatedProcess::SimulatedProcess(Environment& env, Instance id)
       clock_error_(clock_error_of(env.scenario, id.node)),
       oscillator_(clock_error_, env.now()) {}
 
-void SimulatedProcess::link_port(std::span<const Peer> peers) {
-  if (port_ == nullptr) port_ = &env_.network.port_of(id_, schedule());
-  port_->attach(id(), peers, *this);
+void SimulatedProcess::listen() {
+  port_ = &env_.network.port_of(id_, schedule());
+  port_->attach(id(), *this);
 }
 
-std::vector<NodeConfig> SimulatedProcess::linked_unit_configs() {
-  std::vector<NodeConfig> configs = unit_configs_of(id_, schedule(), site_key);
-  link_port(configs.front().peers);
-  return configs;
+std::vector<NodeConfig> SimulatedProcess::unit_configs() const {
+  return unit_configs_of(id_, schedule(), site_key);
 }
 
 void SimulatedProcess::set_row_loss(TurbineId unit, double percent) {
@@ -75,7 +76,13 @@ void SimulatedProcess::start_incarnation() {
   if (rebooted) oscillator_ = {clock_error_, env_.now()};
   incarnation_ = Incarnation{env_.random.next() | 1U};
   effort_ = {};
-  link_counts_ = {};
+  listen();
+  if (pool_ != nullptr) {
+    pace_.emplace(schedule().config.timing, units(), on_machine(env_.now()));
+    rest_ = {on_machine(env_.now())};
+    is_joining_ = true;
+    asked_with_ = precedence();
+  }
   boot(std::exchange(fate_, DiskFate::keep));
   schedule_step(LoopStep::wake, env_.now() + draw_between(env_.random, 100us, 3ms));
 }
@@ -84,7 +91,7 @@ void SimulatedProcess::end_incarnation() {
   env_.trace(id_, killed_ ? "is killed" : "is ended by its host");
   record_traffic();
   halt();
-  if (port_ != nullptr) std::exchange(port_, nullptr)->detach(id());
+  std::exchange(port_, nullptr)->detach(*this);
   incarnation_ = {};
   wake_on_datagram_ = has_new_plan_ = false;
   latest_alarm_.reset();
@@ -115,6 +122,12 @@ void SimulatedProcess::set_drift(double ppm) {
   oscillator_.set_drift(env_.now(), ppm);
 }
 
+void SimulatedProcess::set_hog(const std::optional<verb::CpuHog>& hog) {
+  const double stolen = hog && pool_ != nullptr ? std::min(hog->steal_percent, 99.9) / 100 : 0;
+  slowdown_ = 1 / (1 - stolen);
+  hogged_ = hog && stolen == 0;
+}
+
 void SimulatedProcess::record_clock() {
   if (!is_alive()) return;
   for_each_unit([this](NodeId part) {
@@ -129,21 +142,22 @@ void SimulatedProcess::record_for_each_unit(const Record& what) {
 
 void SimulatedProcess::record_traffic() {
   if (!is_alive() || traffic() == nullptr) return;
-  link_counts_ += port_->take_counts(id());
-  effort_.bytes_sent = link_counts_.bytes_sent;
-  record(id(), TrafficTotals{incarnation_, link_counts_.added_to(*traffic()), effort_});
+  record(id(), TrafficTotals{incarnation_, *traffic(), effort_});
 }
 
-void SimulatedProcess::arrive(const UnpackedFrame& frame) {
+void SimulatedProcess::arrive(Packet& packet) {
   const bool has_many_senders = id().is_gateway() || id().is_monitor();
   const std::size_t room = has_many_senders ? gateway_socket_datagrams : socket_datagrams;
-  if (!is_alive() || socket_.size() == room) return;
-  Packet& packet = env_.network.pack(frame.bytes);
-  socket_.push_back({&packet, env_.now(), frame});
-  socket_.back().frame.bytes = packet.bytes();
-  if (lane_ != nullptr && frame.from.is_turbine()) return lane_->on_sample(*this);
+  const auto is_beside = [&](const QueuedDatagram& each) {
+    return each.packet->network == packet.network;
+  };
+  if (socket_.size() >= room &&
+      std::cmp_greater_equal(std::ranges::count_if(socket_, is_beside), room))
+    return env_.network.recycle(packet);
+  socket_.push_back({&packet, env_.now()});
+  if (pace_) return rest_.ends_at_datagram && step_ == LoopStep::wake ? interrupt() : void();
   if (wake_on_datagram_ && step_ == LoopStep::wake) interrupt();
-  if (latest_alarm_ && step_ == LoopStep::wake && !woken_early_ && frame.from.is_turbine()) {
+  if (latest_alarm_ && step_ == LoopStep::wake && !woken_early_ && is_from_station(packet)) {
     latest_alarm_.reset();
     const TrueTime due = std::max(on_tick(alarm_), env_.now()) + draw_lateness();
     if (due < step_at_) schedule_step(LoopStep::wake, due);
@@ -178,49 +192,72 @@ void SimulatedProcess::prefetch(std::uint64_t token) const {
 
 void SimulatedProcess::handle(std::uint64_t token) {
   if (token != step_token_) return;
-  if (lane_ != nullptr && !has_core_) {
+  if (pool_ != nullptr && !has_core_) {
     woken_early_ = true;  // it is awake, so that no input can wake it again
-    return lane_->core().ask(*this);
+    return ask_for_core();
   }
   switch (step_) {
-    case LoopStep::wake: return drain_socket();
+    case LoopStep::wake: return pace_ ? end_rest() : drain_socket();
     case LoopStep::advance: return advance_node();
+    case LoopStep::rest: return rest();
     case LoopStep::seal: return seal_next();
     case LoopStep::send: return send_sealed();
   }
 }
 
+int SimulatedProcess::precedence() const {
+  const bool goes_last = is_joining_ || pace_->is_behind();
+  if (goes_last) return precedence_levels;
+  return pressure_->is_short(on_machine(env_.now())) ? precedence_of(schedule(), id().unit) : 0;
+}
+
+void SimulatedProcess::ask_for_core() { pool_->ask(*this, asked_with_); }
+
+// Only once it runs can it see that it is behind, and give way.
+void SimulatedProcess::end_rest() {
+  pace_->note_rest_ended(rest_.until, on_machine(env_.now()));
+  if (!is_joining_)
+    pressure_->note_start(rest_.until, on_machine(env_.now()), schedule().config.timing);
+  if (precedence() == asked_with_) return drain_socket();
+  asked_with_ = precedence();
+  leave_core();
+  work_left_ = 0ns;
+  ask_for_core();
+}
+
+void SimulatedProcess::rest() {
+  asked_with_ = precedence();
+  rest_ = pace_->plan_rest(on_machine(env_.now()), /*is_flooded=*/false);
+  woken_early_ = rest_.ends_at_datagram && !socket_.empty();
+  const TrueTime until{rest_.until.time_since_epoch()};
+  const bool at_once = woken_early_ || until <= env_.now();
+  woken_early_ = at_once;
+  leave_core();
+  if (at_once) work_left_ = 0ns;
+  schedule_step(LoopStep::wake, at_once ? env_.now() + 1us : until + draw_lateness());
+}
+
 void SimulatedProcess::on_core() {
   has_core_ = true;
-  Duration work = draw_cost(env_.scenario.cores.wake);
-  work += draw_units_cost();
+  const Duration work = work_left_ ? *work_left_ : draw_cost(env_.scenario.cores.wake);
+  work_left_.reset();
   schedule_step(step_, env_.now() + work);
 }
 
-void SimulatedProcess::join(SimulatedLane& lane) {
-  lane_ = &lane;
-  lane.add(*this, units());
-}
-
-// A new incarnation wakes by itself, and may have done so when the last one's call comes.
-void SimulatedProcess::ring() {
-  if (is_alive() && !std::exchange(woken_early_, true)) schedule_step(LoopStep::wake, env_.now());
+void SimulatedProcess::on_preempted() {
+  has_core_ = false;
+  work_left_ = step_at_ - env_.now();
+  ++step_token_;
 }
 
 void SimulatedProcess::leave_core() {
   has_core_ = false;
-  if (lane_ != nullptr) lane_->core().leave(*this);
+  work_left_.reset();
+  if (pool_ != nullptr) pool_->leave(*this);
 }
 
 Duration SimulatedProcess::draw_cost(Duration mean) {
-  return draw_between(env_.random, mean / 2, mean * 3 / 2);
-}
-
-// The cost of a wake covers one replica.
-Duration SimulatedProcess::draw_units_cost() {
-  const auto further = static_cast<std::int64_t>(units()) - 1;
-  return further > 0 && step_ == LoopStep::wake ? draw_cost(env_.scenario.cores.replica * further)
-                                                : 0ns;
+  return duration_cast<Duration>(slowdown_ * draw_between(env_.random, mean / 2, mean * 3 / 2));
 }
 
 std::size_t SimulatedProcess::units() const { return schedule().units[id().unit].group.size; }
@@ -235,11 +272,24 @@ void SimulatedProcess::drain_socket() {
     relink();
   }
   if (!socket_.empty()) idle_turns_ = 0;
-  for (const QueuedDatagram& each : socket_) receive(each.frame, oscillator_.read(each.arrived));
+  const std::uint64_t delivered_before = pace_ ? traffic()->delivered : 0;
+  for (const QueuedDatagram& each : socket_)
+    receive(each.packet->bytes(), oscillator_.read(each.arrived), each.packet->network);
   const int datagrams = static_cast<int>(socket_.size());
-  const Duration work =
-      lane_ != nullptr ? draw_cost(env_.scenario.cores.receive * datagrams) : 2us * (1 + datagrams);
+  Duration work = 2us * (1 + datagrams);
+  if (pace_) {
+    for (const QueuedDatagram& each : socket_) {
+      if (is_from_station(*each.packet)) pace_->note_sample(on_machine(each.arrived));
+    }
+    const auto frames = static_cast<std::int64_t>(traffic()->delivered - delivered_before);
+    work = draw_cost(env_.scenario.cores.receive * frames);
+  }
   clear_socket();
+  if (!pace_) return schedule_step(LoopStep::advance, env_.now() + work);
+  if (pace_->due() > on_machine(env_.now() + work))
+    return schedule_step(LoopStep::rest, env_.now() + work);
+  // The cost of a wake covers one replica.
+  work += draw_cost(env_.scenario.cores.replica * static_cast<std::int64_t>(units() - 1));
   schedule_step(LoopStep::advance, env_.now() + work);
 }
 
@@ -273,26 +323,28 @@ void SimulatedProcess::advance_node() {
 void SimulatedProcess::seal_next() {
   auto datagram = transmit(local_now());
   for (; datagram && datagram->after_save; datagram = transmit(local_now())) {
-    held_frames_.push_back(
-        {*datagram, {datagram->bytes.begin(), datagram->bytes.end()}, env_.now()});
+    held_frames_.push_back({*datagram, {datagram->bytes.begin(), datagram->bytes.end()}});
   }
   if (!datagram) return sleep();
   idle_turns_ = 0;
   sealed_ = &env_.network.pack(datagram->bytes);
   sealed_frame_ = *datagram;
   sealed_frame_.bytes = sealed_->bytes();
-  sealed_at_ = env_.now();
   if (pause_at_command_ && datagram->has_command) {
     record_for_each_unit(FaultInForce{});
     pause();
   }
   const Duration work =
-      lane_ != nullptr ? draw_cost(env_.scenario.cores.send) : draw_between(env_.random, 4us, 16us);
+      pool_ != nullptr ? draw_cost(env_.scenario.cores.send) : draw_between(env_.random, 4us, 16us);
   schedule_step(LoopStep::send, env_.now() + work);
 }
 
+void SimulatedProcess::send(const Datagram& frame) {
+  effort_.bytes_sent += env_.network.send(id_, frame, port_->machine());
+}
+
 void SimulatedProcess::send_sealed() {
-  port_->put(id(), sealed_frame_, sealed_at_);
+  send(sealed_frame_);
   env_.network.recycle(*std::exchange(sealed_, nullptr));
   seal_next();
 }
@@ -300,29 +352,34 @@ void SimulatedProcess::send_sealed() {
 void SimulatedProcess::release_held_frames(bool is_synced) {
   std::vector<HeldFrame> held = std::exchange(held_frames_, {});
   if (!is_synced || held.empty()) return;
-  for (auto& [frame, bytes, sealed] : held) {
+  for (auto& [frame, bytes] : held) {
     frame.bytes = bytes;
-    port_->put(id(), frame, sealed);
+    send(frame);
   }
-  port_->on_wake_ended();
 }
 
 void SimulatedProcess::sleep() {
   on_frames_sealed();
-  if (port_ != nullptr) port_->on_wake_ended();
   record_log_entries();
-  woken_early_ = interrupted_ || (wake_on_datagram_ && !socket_.empty());
-  if (lane_ != nullptr) {
-    step_ = LoopStep::wake;
-    lane_->on_asleep(*this, alarm_, latest_alarm_.value_or(alarm_));
-    return leave_core();
+  if (pace_) {
+    is_joining_ = is_joining_ && is_catching_up();
+    pace_->finish_wake({on_machine(alarm_), false, on_machine(latest_alarm_.value_or(alarm_))},
+                       on_machine(env_.now()));
+    return rest();
   }
-  const auto is_sample = [](const QueuedDatagram& each) { return each.frame.from.is_turbine(); };
+  woken_early_ = interrupted_ || (wake_on_datagram_ && !socket_.empty());
+  const auto is_sample = [this](const QueuedDatagram& each) {
+    return is_from_station(*each.packet);
+  };
   if (latest_alarm_ && std::ranges::any_of(socket_, is_sample)) latest_alarm_.reset();
   const TrueTime alarm = latest_alarm_.value_or(alarm_);
   const bool at_once = woken_early_ || alarm <= env_.now();
-  if (!at_once) leave_core();
   schedule_step(LoopStep::wake, at_once ? env_.now() + 1us : on_tick(alarm) + draw_lateness());
+}
+
+bool SimulatedProcess::is_from_station(const Packet& packet) const {
+  Header header;
+  return Decoder{packet.bytes()}.get(header) && header.from.is_turbine();
 }
 
 TrueTime SimulatedProcess::on_tick(TrueTime alarm) const {

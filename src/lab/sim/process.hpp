@@ -8,8 +8,10 @@
 #include <stdexcept>
 
 #include "core/clock/node.hpp"
+#include "core/group/controller_pace.hpp"
+#include "core/schedule/precedence.hpp"
+#include "lab/sim/core_pool.hpp"
 #include "lab/sim/environment.hpp"
-#include "lab/sim/lane.hpp"
 #include "os/clocks.hpp"
 
 namespace tidal::lab::sim {
@@ -21,7 +23,7 @@ class BusyLoopError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-class SimulatedProcess : public FrameReceiver, private EventHandler, private CoreUser {
+class SimulatedProcess : public PacketReceiver, private EventHandler, private CoreUser {
  public:
   SimulatedProcess(Environment& env, Instance id);
 
@@ -32,10 +34,12 @@ class SimulatedProcess : public FrameReceiver, private EventHandler, private Cor
   void set_plan(const Schedule& schedule);
   [[nodiscard]] bool has_new_plan() const { return has_new_plan_; }
 
-  // From now on the lane wakes it. It works only while it has the lane's core, and pays the
-  // scenario's costs there.
-  void join(SimulatedLane& lane);
-  void ring();
+  // From now on it works only while it has one of these cores, and pays the scenario's costs there.
+  // It then keeps the production ControllerPace, and has the priorities of a real controller.
+  void share(CorePool& pool, HostPressure<>& pressure) {
+    pool_ = &pool;
+    pressure_ = &pressure;
+  }
 
   void start(DiskFate disk);
   virtual void warn_of_power_failure() {}  // only while it is alive, and just before a kill
@@ -47,11 +51,12 @@ class SimulatedProcess : public FrameReceiver, private EventHandler, private Cor
 
   void step_clock(Duration step) { oscillator_.step(step); }
   void set_drift(double ppm);
-  void set_hog(bool hogged) { hogged_ = hogged; }
+  // On shared cores, a hog that steals a share of them makes all the work take longer.
+  void set_hog(const std::optional<verb::CpuHog>& hog);
 
   void set_row_loss(TurbineId unit, double percent);
 
-  void arrive(const UnpackedFrame& frame) final;
+  void arrive(Packet& packet) final;
 
   void record_clock();
   void record_traffic();
@@ -63,7 +68,7 @@ class SimulatedProcess : public FrameReceiver, private EventHandler, private Cor
   [[nodiscard]] LocalTime local_now() const { return oscillator_.read(env_.now()); }
 
  protected:
-  enum class LoopStep : std::uint8_t { wake, advance, seal, send };
+  enum class LoopStep : std::uint8_t { wake, advance, seal, send, rest };
 
   using UnitVisitor = std::function<void(NodeId part)>;
 
@@ -72,24 +77,18 @@ class SimulatedProcess : public FrameReceiver, private EventHandler, private Cor
   virtual void halt() = 0;
   virtual void relink() = 0;
   virtual bool finds_memory_corrupt() { return false; }  // at each wake; true restarts the process
-  virtual void receive(const UnpackedFrame& frame, LocalTime arrived) = 0;
+  virtual void receive(Bytes bytes, LocalTime arrived, NetworkIndex network) = 0;
   virtual Wake advance(LocalTime now) = 0;
   virtual std::optional<Datagram> transmit(LocalTime now) = 0;
   virtual void on_frames_sealed() {}
+  [[nodiscard]] virtual bool is_catching_up() const { return false; }
   virtual void record_log_entries() = 0;
   virtual void for_each_unit(const UnitVisitor& /*visit*/) const {}
   virtual void prefetch_node(LoopStep /*next*/) const {}  // only while it is alive
   [[nodiscard]] virtual Stamp stamp_of(TurbineId /*unit*/) const { return {}; }
   [[nodiscard]] virtual const Traffic* traffic() const = 0;  // null if it goes unrecorded
 
-  // Gives the process's port the links of a config, on that config's way to the node.
-  auto with_port_linked(auto config) {
-    link_port(config.peers);
-    return config;
-  }
-
-  // The same for the configs of a group's units.
-  std::vector<NodeConfig> linked_unit_configs();
+  [[nodiscard]] std::vector<NodeConfig> unit_configs() const;
 
   // For a `lose_rows` fault. Bit n is set if the group's nth unit is to lose its rows of a frame.
   std::uint64_t draw_lost_rows();
@@ -126,33 +125,37 @@ class SimulatedProcess : public FrameReceiver, private EventHandler, private Cor
   struct QueuedDatagram {
     Packet* packet = nullptr;
     TrueTime arrived;
-    UnpackedFrame frame;  // its bytes are the packet's
   };
 
   // The bytes of `frame` are set when it is sent.
   struct HeldFrame {
     Datagram frame;
     std::vector<std::byte> bytes;
-    TrueTime sealed;
   };
 
-  void link_port(std::span<const Peer> peers);
+  void listen();
   void start_incarnation();
   void end_incarnation();
   void handle(std::uint64_t token) final;
   void prefetch(std::uint64_t token) const final;
   void on_core() final;
+  void on_preempted() final;
   void leave_core();
   Duration draw_cost(Duration mean);
-  Duration draw_units_cost();
+  [[nodiscard]] int precedence() const;
+  void ask_for_core();
+  void end_rest();
+  void rest();
   [[nodiscard]] std::size_t units() const;
   void schedule_step(LoopStep step, TrueTime time);
   void drain_socket();
   void clear_socket();
   void advance_node();
   void seal_next();
+  void send(const Datagram& frame);
   void send_sealed();
   void sleep();
+  [[nodiscard]] bool is_from_station(const Packet& packet) const;
   [[nodiscard]] TrueTime on_tick(TrueTime alarm) const;
   Duration draw_lateness();
   Duration draw_overload_delay(double chance);
@@ -176,7 +179,14 @@ class SimulatedProcess : public FrameReceiver, private EventHandler, private Cor
   bool pause_at_command_ = false;
   bool hogged_ = false;
   bool has_core_ = false;
-  SimulatedLane* lane_ = nullptr;  // null if it has a core to itself
+  CorePool* pool_ = nullptr;            // null if it has a core to itself
+  std::optional<ControllerPace> pace_;  // from here to `work_left_`, only with a pool
+  HostPressure<>* pressure_ = nullptr;
+  ControllerPace::Rest rest_;
+  int asked_with_ = 0;  // the precedence
+  bool is_joining_ = true;
+  double slowdown_ = 1;
+  std::optional<Duration> work_left_;  // before its next step, while it is preempted
   Formats installed_;
   std::uint32_t idle_turns_ = 0;
   Effort effort_;
@@ -184,10 +194,8 @@ class SimulatedProcess : public FrameReceiver, private EventHandler, private Cor
   TrueTime advanced_;
   std::optional<TrueTime> latest_alarm_;  // while it waits for its turbine; see Wake
   TrueTime alarm_;
-  LinkCounts link_counts_;
   SimulatedPort* port_ = nullptr;
-  Datagram sealed_frame_;  // its bytes are those of `sealed_`
-  TrueTime sealed_at_;
+  Datagram sealed_frame_;     // its bytes are those of `sealed_`
   Packet* sealed_ = nullptr;  // until it is sent
   std::vector<HeldFrame> held_frames_;
   std::map<TurbineId, double> row_loss_percent_;
