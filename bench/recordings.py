@@ -11,7 +11,8 @@ import subprocess
 import tempfile
 import time
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -51,6 +52,18 @@ class Farm:
 
     def disk_mb(self, pattern: str) -> float:
         return sum(file.stat().st_size for file in self.folder.rglob(pattern)) / 1e6
+
+
+@contextmanager
+def running_farm(turbines: int, group: str) -> Iterator[Farm]:
+    with tempfile.TemporaryDirectory() as name:
+        command = [str(TIDAL), "up", "--dir", name, "--turbines", str(turbines), "--hosts", "3"]
+        command += ["--turbines-per-station", "50", "--turbines-per-controller", group]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
+            try:
+                yield Farm(Path(name), process)
+            finally:
+                process.terminate()
 
 
 def wait_until(holds: Callable[[], bool], patience_s: float = 900) -> None:
@@ -111,24 +124,16 @@ def main() -> None:
     parser.add_argument("--turbines", type=int, default=1000)
     parser.add_argument("--group", default="50", help="turbines for each controller")
     flags = parser.parse_args()
-    with tempfile.TemporaryDirectory() as name:
-        command = [str(TIDAL), "up", "--dir", name, "--turbines", str(flags.turbines)]
-        command += ["--hosts", "3", "--turbines-per-station", "50"]
-        command += ["--turbines-per-controller", flags.group]
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
-            try:
-                farm = Farm(Path(name), process)
-                measure_cores(farm, "calm", lambda: time.sleep(60))
-                over_at = time.monotonic() + 30
-                stop_and_restart(farm, flags.turbines)
-                time.sleep(max(over_at - time.monotonic(), 0))
-                measure_cores(farm, "fetching", lambda: wait_until(lambda: is_all_stored(farm)))
-                print(f"plant: {farm.memory_mb('tidal-plant'):.0f} MB of memory, ", end="")
-                print(f"{farm.disk_mb('*.stop'):.1f} MB of recordings")
-                print(f"both gateways' history: {farm.disk_mb('history.db*'):.0f} MB", flush=True)
-                check_some(farm)
-            finally:
-                process.terminate()
+    with running_farm(flags.turbines, flags.group) as farm:
+        measure_cores(farm, "calm", lambda: time.sleep(60))
+        over_at = time.monotonic() + 30
+        stop_and_restart(farm, flags.turbines)
+        time.sleep(max(over_at - time.monotonic(), 0))
+        measure_cores(farm, "fetching", lambda: wait_until(lambda: is_all_stored(farm)))
+        print(f"plant: {farm.memory_mb('tidal-plant'):.0f} MB of memory, ", end="")
+        print(f"{farm.disk_mb('*.stop'):.1f} MB of recordings")
+        print(f"both gateways' history: {farm.disk_mb('history.db*'):.0f} MB", flush=True)
+        check_some(farm)
 
 
 if __name__ == "__main__":

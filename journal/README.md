@@ -140,6 +140,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [energy-stretches](energy-stretches.md): adding up what two gateways each saw
 - [late-demands](late-demands.md): keeping a driver's deadline for it
 - [recordings](recordings.md): every cycle around a stop, pulled from the turbine
+- [declared-signals](declared-signals.md): a site's own signals in history, metrics and OPC UA
 - [stored-recordings](stored-recordings.md): a stop's recording through a plant's restart
 - [logins-behind-a-proxy](logins-behind-a-proxy.md): guessers who share an address with operators
 - [one-drained-host](one-drained-host.md): drains that units keep, in place of the gateways' notes

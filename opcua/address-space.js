@@ -3,6 +3,7 @@
 // A value comes only from the live stream, never from a write, so what a client reads is what the
 // unit has decided. A node's id has the turbine's number and not its name, which can be changed.
 import { AttributeIds, DataType, Range, StatusCodes, VariantArrayType } from "node-opcua";
+import { DeclaredSignals } from "./signals.js";
 import { farmMethods, farmTags, turbineMethods, turbineTags } from "./tags.js";
 
 export const namespace_uri = "urn:tidal:farm";
@@ -96,6 +97,7 @@ export class Farm {
   /** `give(session, order)` answers with a status code. */
   constructor(addressSpace, frame, { period_ms, give }) {
     this.#namespace = addressSpace.registerNamespace(namespace_uri);
+    this.signals = new DeclaredSignals(this.#namespace);
     this.#give = give;
     this.#period_ms = period_ms;
     this.#frame = frame;
@@ -171,6 +173,7 @@ export class Farm {
   markStale() {
     this.#isStale = true;
     const utc_ms = this.#gatewayTime_ms;
+    this.signals.markStale(utc_ms);
     for (const variable of this.#variables.values())
       variable.setBad(StatusCodes.BadNoCommunication, utc_ms);
   }

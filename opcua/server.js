@@ -29,6 +29,7 @@ import { InputError, log } from "./messages.js";
 import { Orders } from "./orders.js";
 import { leastNeeded } from "./session-room.js";
 import "./steady-keys.js";
+import { signalFollower } from "./signals.js";
 import { LiveStream } from "./stream.js";
 import { Users } from "./users.js";
 
@@ -312,6 +313,8 @@ export async function serve(settings, trust) {
   server.engine.read = (...request) => stream.catchUp().then(() => read(...request));
   await callAtOnce(server.engine);
   await follow(stream, farm, gateways, token);
+  const fetchSignals = (url) => gateways.callAt(url, "/signals", { token });
+  stream.on("frame", signalFollower(farm.signals, period_ms, fetchSignals));
 
   confineConnections(server);
   await server.start().catch((error) => {

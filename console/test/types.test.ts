@@ -4,8 +4,20 @@ import { appendFileSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { describe, it } from "node:test";
 import { eventually } from "./array";
-import { cell, setPowerLimit } from "./browser";
+import { button, cell, setPowerLimit } from "./browser";
 import { array, loggedInPage, statusOf, useLiveArray } from "./fixture";
+
+describe("a turbine that declares a signal", () => {
+  useLiveArray();
+
+  it("shows its past", async () => {
+    const input = '\n[[input]]\nname = "oil"\nunit = "degC"\nmin = -5\nmax = 120\n';
+    appendFileSync(join(array.folder, "up.toml"), input);
+    const page = await loggedInPage("vic", "turbine/1");
+    await button(page, "Their past").click();
+    await page.getByRole("img", { name: "oil in degC" }).waitFor();
+  });
+});
 
 describe("a farm of two types", () => {
   useLiveArray();

@@ -225,6 +225,15 @@ TEST_F(MonitoringApi, StepsOfTheWallClockEndNoSessionAndNoShelving) {
 class MonitoringOfSignals : public MonitoringApi {
  protected:
   MonitoringOfSignals() : MonitoringApi(0, {{{"gear_oil", "degC", 10}}, {{"pump", "%", 1}}}) {}
+
+  void send_oil(std::int32_t counts, MeasurementQuality quality) {
+    SignalReport signals{{cycle()}};
+    while (signals.latest.inputs.count() < 5)
+      signals.latest.inputs.push_back({0, 0, MeasurementQuality::good});
+    signals.latest.inputs.push_back({counts, 30, quality});
+    signals.latest.outputs.set(0, 80);
+    say(replica(0, 1), signals);
+  }
 };
 
 TEST_F(MonitoringOfSignals, HasNoFlowWhileItIsBadThoughTheSampleKeepsTheLastGoodOne) {
@@ -235,6 +244,51 @@ TEST_F(MonitoringOfSignals, HasNoFlowWhileItIsBadThoughTheSampleKeepsTheLastGood
     EXPECT_EQ(gateway.view().turbine(0, now).reading(standard_input::flow).has_value(),
               quality == MeasurementQuality::good);
   }
+}
+
+TEST_F(MonitoringOfSignals, GivesTheDeclaredOnesToProgramsWithTheirQualityAndOnlyWhileCurrent) {
+  const auto metrics = [&] {
+    std::string text;
+    api.handle({"GET", "/metrics", {{"Authorization", "Bearer " + token}}},
+               [&](const HttpResponse& response) { text = *response.body; });
+    pass(5ms);
+    return text;
+  };
+  send_oil(415, MeasurementQuality::good);
+  EXPECT_EQ(
+      get("signals").at("turbines"),
+      Json::parse(
+          R"([{"turbine": 0, "type": 0, "values": [41.5, 80], "not_good": {}}, {"turbine": 1, "type": 0}])"));
+  EXPECT_THAT(metrics(),
+              HasSubstr(R"(tidal_turbine_signal{turbine="0",signal="gear_oil",unit="degC"} 41.5)"));
+  pass(200ms);
+  send_oil(415, MeasurementQuality::stuck);
+  EXPECT_EQ(get("signals").at("turbines").at(0).at("not_good"), Json::parse(R"({"0": "stuck"})"));
+  EXPECT_THAT(metrics(),
+              testing::AllOf(HasSubstr(R"(signal="gear_oil",unit="degC",quality="stuck"} 1)"),
+                             testing::Not(HasSubstr("41.5"))));
+  pass(1s);
+  EXPECT_FALSE(get("signals").at("turbines").at(0).contains("values"));
+  EXPECT_THAT(metrics(), testing::Not(HasSubstr("gear_oil")));
+}
+
+TEST_F(MonitoringOfSignals, KeepsTheMeansOfTheGoodValuesAndTheQualityOfTheOthers) {
+  const auto send_for = [&](Duration span, std::int32_t counts, MeasurementQuality quality) {
+    for (; span > 0s; span -= 100ms, pass(100ms)) send_oil(counts, quality);
+  };
+  send_for(25s, 415, MeasurementQuality::good);
+  send_for(2s, 9'999, MeasurementQuality::jumped);
+  send_for(25s, 415, MeasurementQuality::good);
+  send_for(25s, 415, MeasurementQuality::stuck);
+  pass_recorded(25s);
+  const Json oil = get("turbines/0/signals/history?last_s=120").at("signals").at(0);
+  std::vector<std::string> points;
+  for (std::size_t point = 0; point < oil.at("values").size(); ++point)
+    points.push_back(oil["values"][point].dump() + ' ' + oil["qualities"][point].dump());
+  points.erase(std::unique(points.begin(), points.end()), points.end());
+  std::erase(points, R"(41.5 "stuck")");  // a step in which it got stuck
+  EXPECT_THAT(points, ElementsAre("null null", R"(41.5 "good")", R"(41.5 "jumped")",
+                                  R"(41.5 "good")", R"(null "stuck")", "null null"));
 }
 
 TEST_F(MonitoringOfSignals, ShowsSignalsWhileTheyAreCurrentAndNamesTheOneThatStoppedTheTurbine) {

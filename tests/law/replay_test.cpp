@@ -10,6 +10,7 @@
 namespace tidal::lab {
 namespace {
 
+using std::operator""sv;
 using testing::HasSubstr;
 
 ReplayedLaw shipped() {
@@ -82,6 +83,7 @@ TEST(RecordedReadings, ThatCannotBeReplayedAreRefusedWithTheLineAndTheCause) {
   for (const auto& [text, cause] : std::vector<std::pair<std::string, std::string>>{
            {"", "no column \"time (s)\""},
            {"time (s),pitch (deg)\n", "line 1: there is no column \"flow (m/s)\""},
+           {"time (s),flow (m/s),flow.quality\r0,2,good\r9,2,\r", "line 3: a quality is empty"},
            {header, "fewer than two rows"},
            {header + "1;2,5\n", "line 3: the flow is \"2,5\""},
            {header + "1;nan\n", "line 3: the flow is"},
@@ -96,7 +98,7 @@ TEST(RecordedReadings, ThatCannotBeReplayedAreRefusedWithTheLineAndTheCause) {
 
 TEST(RecordedReadings, AreReadOrRefusedWhateverIsDoneToThem) {
   const std::string intact = "time (s),flow (m/s),\"pitch (deg)\"\n-1,2.5,3\n0,2.25,\n1,2e0,4\n";
-  constexpr std::string_view letters{"\",;\t\n\r-+.e0919x\\\xff\0", 19};
+  constexpr std::string_view letters = "\",;\t\n\r-+.e0919x\\\xff\0"sv;
   Random random{1};
   int read = 0;
   for (int round = 0; round < 20'000; ++round) {

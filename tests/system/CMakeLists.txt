@@ -194,6 +194,8 @@ script_test(opcua.AClientBrowsesSubscribesAndWrites SIDE_BY_SIDE
             node ${PROJECT_SOURCE_DIR}/opcua/test/bridge.test.js)
 script_test(opcua.TheBridgeCopesWithItsSurroundings SIDE_BY_SIDE
             node ${PROJECT_SOURCE_DIR}/opcua/test/surroundings.test.js)
+script_test(opcua.DeclaredSignalsHaveTheirQuality SIDE_BY_SIDE
+            node ${PROJECT_SOURCE_DIR}/opcua/test/signals.test.js)
 script_test(opcua.TheTrustListOutlastsItsDisksFaults SIDE_BY_SIDE
             node ${PROJECT_SOURCE_DIR}/opcua/test/trust.test.js)
 script_test(opcua.AnOrderIsFixedWhenItIsReceived SIDE_BY_SIDE

@@ -26,13 +26,15 @@ import { describeRevision, describeValues } from "../orders/wording";
 import { attempt, confirm } from "../parts/Dialog";
 import { Choice, Mark, Panel, type Severity } from "../parts/Panel";
 import { timesOf } from "../parts/Plot";
-import { Signals, views } from "../parts/Signals";
+import { SignalHistory } from "../parts/SignalHistory";
+import { Signals, views as basicViews } from "../parts/Signals";
 import { Table } from "../parts/Table";
 import { Trends } from "../parts/Trends";
 
 type Event = Schema<"Event">;
 type History = Resource<Schema<"TurbineHistory">>;
 
+const views = { ...basicViews, "Their past": "signal history" };
 const spans_s = { "1 min": 60, "10 min": 600, "1 h": 3600, "12 h": 43_200, "7 d": 604_800 };
 const ticks_s = [10, 120, 600, 7200, 86_400];
 const most_ticks = 7;
@@ -61,14 +63,16 @@ export function TurbinePage({ id }: { id: number }) {
   const unit = useResource<Unit>(`/turbines/${id}`, fast_poll_ms);
   const [view, setView] = useState(views.Trends);
   const { inputs = [], outputs = [] } = (!unit.stale && unit.value) || {};
-  const viewChoice = (inputs.length > 0 || view === views.Signals) && (
+  const viewChoice = (inputs.length > 0 || view !== views.Trends) && (
     <Choice label="View" options={views} value={view} onChange={setView} />
   );
   useLayoutEffect(() => void (openTurbine.value = id), [id]);
   return (
     <div class="page turbine">
       <Heading id={id} unit={unit.stale ? undefined : unit.value} />
-      {view === views.Signals ? (
+      {view === views["Their past"] ? (
+        <SignalHistory id={id} tools={viewChoice} />
+      ) : view === views.Signals ? (
         <Panel title="Signals" class="history" source={unit} tools={viewChoice}>
           <Signals signals={[...inputs, ...outputs]} />
         </Panel>
@@ -79,6 +83,7 @@ export function TurbinePage({ id }: { id: number }) {
           source={history}
           tools={
             <>
+              <a href={linkTo("recordings", id)}>Every cycle</a>
               <Choice label="Span" options={spans_s} value={span_s} onChange={setSpan} />
               {viewChoice}
             </>
@@ -123,7 +128,6 @@ function Heading({ id, unit }: { id: number; unit?: Unit }) {
         {turbine.stop && unit?.earlier_cause && `; before that, ${stopCauses[unit.earlier_cause]}`}
       </span>
       {turbine.stop && <a href={linkTo("stop", `${id}-${turbine.stop.since}`)}>Recording</a>}
-      <a href={linkTo("recordings", id)}>Every cycle</a>
       {!turbine.stop && unit?.released_stops !== undefined && (
         <span class="marked muted" title="Since the turbine's interface started">
           {unit.stops_often && <Mark severity="medium" />}

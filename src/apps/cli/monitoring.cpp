@@ -1,5 +1,6 @@
 // The commands that show the array: status, alarms, history and stops.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <thread>
@@ -181,17 +182,41 @@ void add_alarms_command(CLI::App& app) {
   });
 }
 
+std::string signal_history_page(std::string_view json) {
+  const Json history = Json::parse(json);
+  if (history.at("signals").empty()) return "This turbine declares no signals.\n";
+  std::vector<std::string> lines{
+      fmt::format("{:<19}", "UTC, means of " + scaled(history, "step_ms", 1e3, 0) + " s")};
+  for (const Json& utc_ms : history.at("utc_ms")) lines.push_back(utc_text(utc_ms));
+  for (const Json& signal : history.at("signals")) {
+    std::vector<std::string> cells{heading_of({signal.at("name"), signal.at("unit")})};
+    for (std::size_t point = 0; const Json& value : signal.at("values")) {
+      const Json& quality = signal.at("qualities").at(point++);
+      cells.push_back(value.is_null() ? "-" : fmt::format("{:.5g}", value.get<double>()));
+      if (!quality.is_null() && quality != "good") cells.back() += ' ' + quality.get<std::string>();
+    }
+    const std::size_t width = column_width("", cells);
+    for (std::size_t row = 0; row < lines.size(); ++row)
+      lines[row] += fmt::format("  {:>{}}", cells.at(row), width);
+  }
+  return fmt::format("{}\n", fmt::join(lines, "\n"));
+}
+
 void add_history_command(CLI::App& app) {
   struct HistoryFlags {
     GatewayFlags gateway;
     IdSelection turbines;
     double last_s = 600;
     int points = 20;
+    bool signals = false;
   };
   const auto flags = std::make_shared<HistoryFlags>();
   CLI::App* command = app.add_subcommand("history", "Show the array's past, or one turbine's");
-  add_selection_option(*command, "--turbine", "TURBINES", flags->turbines,
-                       "These, with their leader changes, missed cycles, setpoints and stops");
+  auto* which =
+      add_selection_option(*command, "--turbine", "TURBINES", flags->turbines,
+                           "These, with their leader changes, missed cycles, setpoints and stops");
+  command->add_flag("--signals", flags->signals, "Show their declared signals instead")
+      ->needs(which);
   auto* last = add_quantity_option(*command, "--last", flags->last_s, {"s", 6, in_s(31 * 24h)},
                                    "How far back");
   add_old_flag(*command, "--minutes", last, "min");
@@ -202,8 +227,10 @@ void add_history_command(CLI::App& app) {
   command->footer("Example: tidal history --turbine A07 --last 1h");
   command->callback([flags] {
     const std::string query =
-        fmt::format("/history?last_s={}&points={}", std::llround(flags->last_s), flags->points);
-    const TextPage page = flags->gateway.with_names(history_page);
+        fmt::format("{}/history?last_s={}&points={}", flags->signals ? "/signals" : "",
+                    std::llround(flags->last_s), flags->points);
+    const TextPage page =
+        flags->signals ? signal_history_page : flags->gateway.with_names(history_page);
     if (flags->turbines.empty()) return flags->gateway.get_and_print("/api/v1" + query, page);
     flags->gateway.print_for_each(
         flags->turbines, [&](TurbineId turbine) { return gateway::turbine_path(turbine) + query; },

@@ -15,6 +15,7 @@
 
 #include "core/wire/frames.hpp"
 #include "gateway/monitoring/cycle_packs.hpp"
+#include "gateway/monitoring/farm_signals.hpp"
 #include "gateway/monitoring/snapshot.hpp"
 #include "gateway/monitoring/timeline.hpp"
 #include "gateway/monitoring/trends.hpp"
@@ -84,6 +85,7 @@ struct HistoryBatch {
   boost::container::flat_map<TurbineId, UnitCount> units_apart{};
   boost::container::flat_map<TurbineId, UnitCount> units_heard{};
   std::shared_ptr<const TurbineTypes> types{};  // which name the signals
+  std::optional<FarmSignals> declared{};        // in two or three batches of each second
 };
 
 // After a safe stop, a turbine sends what it measured and was commanded in the cycles around the

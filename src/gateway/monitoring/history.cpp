@@ -15,7 +15,7 @@ using Json = History::Json;
 using std::chrono::floor;
 
 // Events are found by time, not by turbine, so that writing them touches few pages.
-constexpr std::array<std::string_view, 6> migrations{R"(
+constexpr std::array<std::string_view, 7> migrations{R"(
   CREATE TABLE trends (step INT, at INT, first INT, means BLOB, PRIMARY KEY (step, at, first));
   CREATE TABLE events (kind TEXT, at INT, turbine INT, cycle INT, details TEXT,
                        PRIMARY KEY (kind, at, turbine)) WITHOUT ROWID;
@@ -39,7 +39,7 @@ constexpr std::array<std::string_view, 6> migrations{R"(
   CREATE TABLE signal_packs (texts_so_far INTEGER PRIMARY KEY, turbine INT, first INT, last INT,
                              cycles BLOB, texts BLOB);
   CREATE INDEX moment_packs_by_cycle ON moment_packs (turbine, last);
-  CREATE INDEX signal_packs_by_cycle ON signal_packs (turbine, last))", StoredRecordings::schema};
+  CREATE INDEX signal_packs_by_cycle ON signal_packs (turbine, last))", StoredRecordings::schema, SignalTrends::schema};
 
 constexpr std::int64_t fewest_stops_kept = 4'000;
 constexpr std::int64_t stops_kept_per_turbine = 4;
@@ -55,6 +55,7 @@ void prune(Database& database, std::size_t turbines) {
   const std::int64_t stops_kept =
       std::max(fewest_stops_kept, stops_kept_per_turbine * static_cast<std::int64_t>(turbines));
   prune_trends(database);
+  SignalTrends::prune(database);
   prune_events(database);
   const auto keep_newest = [&](const char* table, std::int64_t rows) {
     database.execute(
@@ -75,6 +76,16 @@ Json column_of(const Trend& trend, Quantity quantity) {
     column.push_back(is_gap(means) || std::isnan(mean) ? Json{} : Json(std::llround(mean)));
   }
   return column;
+}
+
+TrendQuery trend_query(const HistoryQuery& query, std::size_t series, const Timeline& timeline,
+                       const ClockReadings& now) {
+  const HistoryTime written = timeline.present(now) - writing_lag;
+  return {.series = series,
+          .from = floor<Seconds>(timeline.of(query.from, now)),
+          .to = floor<Seconds>(std::min(timeline.of(query.to, now), written)),
+          .now = floor<Seconds>(written),
+          .most_points = query.most_points};
 }
 
 }  // namespace
@@ -142,6 +153,10 @@ void History::write(std::vector<HistoryBatch> batches) {
     black_boxes.record(database);
     anchors.record(batches.back());
     record_second(database, floor<Seconds>(timeline.present(now)), snapshots);
+    const auto sampled =
+        std::ranges::find_if(batches, [](auto& it) { return it.declared.has_value(); });
+    if (sampled != batches.end())
+      signal_trends_.record(database, floor<Seconds>(timeline.present(now)), *sampled->declared);
     if (now.local < prune_at_) return;
     prune_at_ = now.local + pruning_period;
     prune(database, snapshots.back().size());
@@ -159,12 +174,8 @@ Json History::history(const HistoryQuery& query, const ClockReadings& now) {
   auto& [database, timeline, anchors] = open(now);
   const HistoryTime from = timeline.of(query.from, now);
   const HistoryTime to = timeline.of(query.to, now);
-  const HistoryTime written = timeline.present(now) - writing_lag;
-  const Trend trend = read_trend(database, {.series = query.turbine ? *query.turbine + 1U : 0U,
-                                            .from = floor<Seconds>(from),
-                                            .to = floor<Seconds>(std::min(to, written)),
-                                            .now = floor<Seconds>(written),
-                                            .most_points = query.most_points});
+  const Trend trend = read_trend(
+      database, trend_query(query, query.turbine ? *query.turbine + 1U : 0U, timeline, now));
   Json json{{"step_ms", HistoryTime{trend.step}.count()},
             {"utc_ms", Json::array()},
             {"flow_mm_s", column_of(trend, Quantity::flow)},
@@ -182,6 +193,18 @@ Json History::history(const HistoryQuery& query, const ClockReadings& now) {
   json["pitch_mdeg"] = column_of(trend, Quantity::pitch);
   json.update(read_events(database, {*query.turbine, from, to}, timeline, now));
   return json;
+}
+
+Json History::signal_history(const HistoryQuery& query, const SignalCatalog& catalog,
+                             const ClockReadings& now) {
+  auto& [database, timeline, anchors] = open(now);
+  const TurbineId turbine = query.turbine.value_or(0);
+  auto [json, times] =
+      SignalTrends::read(database, trend_query(query, turbine, timeline, now), catalog);
+  json["turbine"] = turbine;
+  json["utc_ms"] = Json::array();
+  for (const Seconds at : times) json["utc_ms"].push_back(timeline.utc_ms(at, now));
+  return std::move(json);
 }
 
 Json History::stops(std::optional<TurbineId> turbine, const ClockReadings& now) {

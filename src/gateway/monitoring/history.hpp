@@ -9,6 +9,7 @@
 
 #include "gateway/http/event_loop.hpp"
 #include "gateway/monitoring/events.hpp"
+#include "gateway/monitoring/signal_trends.hpp"
 #include "gateway/monitoring/stored_recordings.hpp"
 #include "gateway/monitoring/timeline.hpp"
 #include "gateway/monitoring/unit_anchors.hpp"
@@ -34,6 +35,8 @@ class History {
 
   // As spec/openapi.json describes them. `stop` is null if there is none.
   Json history(const HistoryQuery& query, const ClockReadings& now);
+  Json signal_history(const HistoryQuery& query, const SignalCatalog& catalog,
+                      const ClockReadings& now);
   Json stops(std::optional<TurbineId> turbine, const ClockReadings& now);
   Json stop(TurbineId turbine, Cycle since, const ClockReadings& now);
   Json time_of(Cycle cycle, const ClockReadings& now);
@@ -60,6 +63,7 @@ class History {
   std::shared_ptr<const TurbineTypes> types_;  // of the last batch that had any
   std::optional<OpenFile> open_;
   std::vector<HistoryBatch> unwritten_;  // all of one second
+  SignalTrends signal_trends_;
   LocalTime prune_at_;
   LocalTime sync_at_;
   std::atomic<std::uint64_t> new_stops_ = 0;

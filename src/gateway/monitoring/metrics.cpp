@@ -262,6 +262,7 @@ void add_metrics_route(Router& router, Monitoring& monitoring, const OutcomeCoun
     const Snapshot snapshot = monitoring.snapshot();
     Exposition out;
     add_snapshot_metrics(out, snapshot);
+    add_signal_metrics(out, monitoring.farm_signals(snapshot));
     out.metric("clock_error_limit_seconds", "The error beyond which a node falls silent.")
         .value(in_s(monitoring.schedule().config.timing.clock_bound));
     add_alarms(out, monitoring.alarms().counts(snapshot.clocks));

@@ -6,6 +6,8 @@ namespace tidal::gateway {
 namespace {
 
 constexpr Duration snapshot_period = 100ms;
+// History takes one set from each of its seconds, which need not line up with these.
+constexpr Duration signals_period = 400ms;
 
 }  // namespace
 
@@ -46,6 +48,10 @@ void Monitoring::advance() {
     std::erase_if(batch.signals, [&](const auto& each) {
       return before->of(each.first).signals != types_->of(each.first).signals;
     });
+  }
+  if (now >= signals_due_) {
+    signals_due_ = now + signals_period;
+    batch.declared = farm_signals(seen);
   }
   alarms_.refresh();
   for (const auto& [turbine, latch] : batch.stops) debouncer_.observe_stop(turbine, latch);

@@ -50,6 +50,9 @@ class Monitoring {
   [[nodiscard]] const Schedule& schedule() const { return schedule_; }
   [[nodiscard]] const SiteNames& names() const { return names_; }
   [[nodiscard]] const LatestSignals& signals() const { return signals_; }
+  [[nodiscard]] FarmSignals farm_signals(const Snapshot& seen) const {
+    return signals_.of_farm(seen.turbines, gateway_.view().shared_types());
+  }
   [[nodiscard]] SharedAlarms& alarms() { return alarms_; }
   [[nodiscard]] Historian& historian() { return historian_; }
   [[nodiscard]] SharedReads& reads() { return reads_; }
@@ -74,6 +77,7 @@ class Monitoring {
   bool is_disk_failing_ = false;
   std::vector<NetworkHealth> networks_;
   LocalTime snapshot_due_;
+  LocalTime signals_due_;
   Broadcast stream_;
   ClusterView cluster_;
   SharedAlarms alarms_;

@@ -43,6 +43,7 @@ MonitoringRoutes::MonitoringRoutes(Router& router, const ArrayView& array, Monit
              this);
   router.add("GET", "/api/v1/cluster", AccessRole::view, &MonitoringRoutes::get_cluster, this);
   router.add("GET", "/api/v1/names", AccessRole::view, &MonitoringRoutes::get_names, this);
+  router.add("GET", "/api/v1/signals", AccessRole::view, &MonitoringRoutes::get_signals, this);
   router.add("GET", "/api/v1/stream", AccessRole::view, &MonitoringRoutes::get_stream, this);
   router.add({"GET", "/api/v1/schedule", AccessRole::view,
               [this](const Call& call) { call.respond(schedule_); }});
@@ -59,6 +60,8 @@ MonitoringRoutes::MonitoringRoutes(Router& router, const ArrayView& array, Monit
   router.add("GET", "/api/v1/history", AccessRole::view, &MonitoringRoutes::get_history, this);
   router.add("GET", "/api/v1/turbines/{turbine}/history", AccessRole::view,
              &MonitoringRoutes::get_history, this);
+  router.add("GET", "/api/v1/turbines/{turbine}/signals/history", AccessRole::view,
+             &MonitoringRoutes::get_signal_history, this);
   router.add("GET", "/api/v1/stops", AccessRole::view, &MonitoringRoutes::get_stops, this);
   router.add("GET", "/api/v1/stops/{stop}", AccessRole::view, &MonitoringRoutes::get_stop, this);
   router.add("GET", "/api/v1/time", AccessRole::view, &MonitoringRoutes::get_time, this);
@@ -132,6 +135,18 @@ void MonitoringRoutes::get_names(const Call& call) const {
   const Json answer{{"turbines", list(names.turbines, turbines())},
                     {"hosts", list(names.hosts, monitoring_.schedule().config.hosts.size())}};
   call.respond(json_response(answer.dump()));
+}
+
+void MonitoringRoutes::get_signals(const Call& call) {
+  monitoring_.reads().answer("signals", call.respond, [this](LocalTime now) {
+    std::vector<TurbineView> views;
+    const auto declares_any = [](const TurbineType& type) { return !type.signals.empty(); };
+    const TurbineId count =
+        std::ranges::any_of(array_.types().all, declares_any) ? array_.turbines() : 0;
+    for (TurbineId id = 0; id < count; ++id) views.push_back(array_.turbine(id, now));
+    const FarmSignals signals = monitoring_.signals().of_farm(views, array_.shared_types());
+    return json_response(signals_json(signals, monitoring_.clocks().utc));
+  });
 }
 
 void MonitoringRoutes::get_stream(const Call& call) {
@@ -230,7 +245,7 @@ void MonitoringRoutes::change_alarm(const Call& call, const Alarm& alarm, AuditE
       slow_disk_grace);
 }
 
-void MonitoringRoutes::get_history(const Call& call) {
+HistoryQuery MonitoringRoutes::history_query_of(const Call& call) const {
   expect_only(call, {"last_s", "from_utc_ms", "to_utc_ms", "points"});
   const ClockReadings now = monitoring_.clocks();
   const auto instant = [&](std::string_view name, UtcTime otherwise) {
@@ -244,8 +259,21 @@ void MonitoringRoutes::get_history(const Call& call) {
   if (call.path.contains("turbine")) {
     query.turbine = static_cast<TurbineId>(call.index("turbine", turbines()));
   }
-  answer_from_history(call, [query, now](History& history) {
-    return json_response(history.history(query, now).dump());
+  return query;
+}
+
+void MonitoringRoutes::get_history(const Call& call) {
+  answer_from_history(
+      call, [query = history_query_of(call), now = monitoring_.clocks()](History& history) {
+        return json_response(history.history(query, now).dump());
+      });
+}
+
+void MonitoringRoutes::get_signal_history(const Call& call) {
+  const HistoryQuery query = history_query_of(call);
+  const SignalCatalog& catalog = array_.types().of(query.turbine.value_or(0)).signals;
+  answer_from_history(call, [query, catalog, now = monitoring_.clocks()](History& history) {
+    return json_response(history.signal_history(query, catalog, now).dump());
   });
 }
 

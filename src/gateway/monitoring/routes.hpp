@@ -26,6 +26,7 @@ class MonitoringRoutes {
   void get_turbine(const Call& call) const;
   void get_cluster(const Call& call) const;
   void get_names(const Call& call) const;
+  void get_signals(const Call& call);
   void get_stream(const Call& call);
 
   void get_alarms(const Call& call);
@@ -36,7 +37,9 @@ class MonitoringRoutes {
   void change_alarm(const Call& call, const Alarm& alarm, AuditEvent event,
                     std::vector<AlarmEvent> events);
 
+  [[nodiscard]] HistoryQuery history_query_of(const Call& call) const;
   void get_history(const Call& call);
+  void get_signal_history(const Call& call);
   void get_stops(const Call& call);
   void get_stop(const Call& call);
   void get_time(const Call& call);

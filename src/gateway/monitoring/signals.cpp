@@ -23,7 +23,52 @@ Json value_of(const SignalScale& output, std::optional<std::int32_t> counts) {
   return counts ? Json(output.from_counts(*counts)) : Json{};
 }
 
+// During a stop the law goes on commanding, and the turbine does not follow it.
+FurtherOutputs obeyed_outputs(const SignalValues& values, const TurbineView& view) {
+  return is_obeyed(view.sample) ? values.outputs : FurtherOutputs{};
+}
+
+std::vector<SignalReading> declared_readings(const SignalValues& values, const TurbineView& view,
+                                             const SignalCatalog& catalog) {
+  std::vector<SignalReading> readings;
+  readings.reserve(catalog.inputs.size() + catalog.outputs.size());
+  for (std::size_t index = standard_input::count; const SignalScale& input : catalog.inputs) {
+    const Measurement each = values.inputs[index++];
+    readings.push_back({std::nullopt, each.quality});
+    if (recording::has_exact_value(each)) readings.back().value = input.from_counts(each.counts);
+  }
+  const FurtherOutputs obeyed = obeyed_outputs(values, view);
+  for (std::size_t index = 0; const SignalScale& output : catalog.outputs) {
+    const std::optional<std::int32_t> counts = obeyed.at(index++);
+    readings.push_back(counts ? SignalReading{output.from_counts(*counts), MeasurementQuality::good}
+                              : SignalReading{});
+  }
+  return readings;
+}
+
 }  // namespace
+
+const SignalValues* LatestSignals::current(TurbineId turbine, const TurbineView& view) const {
+  const auto found = latest_.find(turbine);
+  const bool is_current = view.is_measured() && found != latest_.end() &&
+                          are_close(found->second.cycle, view.sample.cycle);
+  return is_current ? &found->second : nullptr;
+}
+
+FarmSignals LatestSignals::of_farm(std::span<const TurbineView> views,
+                                   std::shared_ptr<const TurbineTypes> types) const {
+  FarmSignals farm{std::move(types)};
+  for (TurbineId turbine = 0; turbine < static_cast<TurbineId>(views.size()); ++turbine) {
+    const TurbineView& view = views[turbine];
+    const SignalCatalog& catalog = farm.types->of(turbine).signals;
+    if ((catalog.inputs.empty() && catalog.outputs.empty()) || view.state == TurbineState::retired)
+      continue;
+    farm.turbines.push_back({turbine});
+    if (const SignalValues* values = current(turbine, view))
+      farm.turbines.back().readings = declared_readings(*values, view, catalog);
+  }
+  return farm;
+}
 
 // Three replicas' reports may overtake each other. But cycles also go back, if a turbine loses its
 // disk. The view tells these apart, so the signals follow its sample.
@@ -48,9 +93,9 @@ Json LatestSignals::json(TurbineId turbine, const TurbineView& view,
     json["faults"].push_back(catalog.faults[index]);
   }
 
-  const auto found = latest_.find(turbine);
-  if (found == latest_.end() || !are_close(found->second.cycle, view.sample.cycle)) return json;
-  const SignalValues& values = found->second;
+  const SignalValues* found = current(turbine, view);
+  if (found == nullptr) return json;
+  const SignalValues& values = *found;
   for (std::size_t index = 0; index < catalog.all_inputs(); ++index) {
     const SignalScale input = catalog.input(index);
     const Measurement measurement = values.inputs[index];
@@ -60,8 +105,7 @@ Json LatestSignals::json(TurbineId turbine, const TurbineView& view,
                               {"quality", name_of(measurement.quality)},
                               {"age_ms", measurement.age_ms}});
   }
-  // During a stop the law goes on commanding, and the turbine does not follow it.
-  const FurtherOutputs obeyed = is_obeyed(view.sample) ? values.outputs : FurtherOutputs{};
+  const FurtherOutputs obeyed = obeyed_outputs(values, view);
   for (std::size_t index = 0; const SignalScale& output : catalog.outputs) {
     json["outputs"].push_back({{"name", output.name},
                                {"unit", output.unit},

@@ -5,7 +5,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
-#include "gateway/link/array_view.hpp"
+#include "gateway/monitoring/farm_signals.hpp"
 
 namespace tidal::gateway {
 
@@ -19,7 +19,13 @@ class LatestSignals {
   [[nodiscard]] nlohmann::ordered_json json(TurbineId turbine, const TurbineView& view,
                                             const SignalCatalog& catalog) const;
 
+  // `views` is by turbine.
+  [[nodiscard]] FarmSignals of_farm(std::span<const TurbineView> views,
+                                    std::shared_ptr<const TurbineTypes> types) const;
+
  private:
+  [[nodiscard]] const SignalValues* current(TurbineId turbine, const TurbineView& view) const;
+
   std::map<TurbineId, SignalValues> latest_;
 };
 

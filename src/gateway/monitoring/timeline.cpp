@@ -71,7 +71,8 @@ void Timeline::revise_downtime(const ClockReadings& now) {
   if (shift == 0s) return;
   database_.transaction([&] {
     const auto last_second = std::chrono::floor<std::chrono::seconds>(restart_->last_seen);
-    move_rows(database_, "trends", last_second.count(), shift.count());
+    for (const char* table : {"trends", "signal_trends"})
+      move_rows(database_, table, last_second.count(), shift.count());
     // Of what happened while the gateway was down, that stays which was dated by the cycles from
     // before. What was counted back moves, though it may have been dated before `last_seen`.
     const auto move = [&](const char* table, Cycle last_to_stay) {

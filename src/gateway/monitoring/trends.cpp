@@ -1,5 +1,7 @@
 #include "gateway/monitoring/trends.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -8,11 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-struct TrendTier {
-  Seconds step;
-  Seconds kept;
-};
-
 // About 75 MB each at 400 turbines.
 constexpr std::array tiers{TrendTier{1s, 2h}, TrendTier{10s, 24h}, TrendTier{5min, 31 * 24h}};
 
@@ -20,15 +17,6 @@ constexpr std::array tiers{TrendTier{1s, 2h}, TrendTier{10s, 24h}, TrendTier{5mi
 constexpr std::int64_t least_steps_in_span = 100;
 
 constexpr std::size_t series_per_row = 32;
-
-// It hops from step to step. A plain range would pass over every turbine's rows, to read one's.
-constexpr std::string_view select_one_row_of_each_step = R"(
-  WITH RECURSIVE steps (time) AS (
-    SELECT min(at) FROM trends WHERE step = ?1 AND at >= ?2
-    UNION ALL
-    SELECT (SELECT min(at) FROM trends WHERE step = ?1 AND at > time) FROM steps WHERE time < ?3)
-  SELECT at, means FROM steps CROSS JOIN trends
-  WHERE time < ?3 AND step = ?1 AND at = time AND first = ?4)";
 
 class Mean {
  public:
@@ -40,7 +28,7 @@ class Mean {
 
   // A gap, unless nine tenths of the `expected` number of parts were added.
   [[nodiscard]] Readings of(std::int64_t expected) const {
-    if (parts_ == 0 || parts_ * 10 < expected * 9) return no_readings;
+    if (!is_nearly_whole(parts_, expected)) return no_readings;
     Readings mean{};
     std::ranges::transform(sums_, mean.begin(), [&](double sum) {
       return static_cast<float>(sum / static_cast<double>(parts_));
@@ -118,12 +106,25 @@ void prune_trends(Database& database) {
   }
 }
 
-Trend read_trend(Database& database, const TrendQuery& query) {
+// It hops from step to step. A plain range would pass over every turbine's rows, to read one's.
+std::string one_row_of_each_step(std::string_view table, std::string_view columns,
+                                 std::string_view key) {
+  return fmt::format(R"(
+    WITH RECURSIVE steps (time) AS (
+      SELECT min(at) FROM {0} WHERE step = ?1 AND at >= ?2
+      UNION ALL
+      SELECT (SELECT min(at) FROM {0} WHERE step = ?1 AND at > time) FROM steps WHERE time < ?3)
+    SELECT at, {1} FROM steps CROSS JOIN {0}
+    WHERE time < ?3 AND step = ?1 AND at = time AND {2} = ?4)",
+                     table, columns, key);
+}
+
+TrendGrid grid_for(const TrendQuery& query, std::span<const TrendTier> among) {
   // The coarsest that gives half the points wanted, unless a finer one would not reach back.
   const Seconds span = query.to - query.from;
   const std::int64_t least_steps = std::max((query.most_points + 1) / 2, least_steps_in_span);
-  const auto* tier = tiers.begin();
-  while (tier + 1 != tiers.end() &&
+  auto tier = among.begin();
+  while (tier + 1 != among.end() &&
          (query.now - query.from > tier->kept || span / tier[1].step >= least_steps)) {
     ++tier;
   }
@@ -131,20 +132,24 @@ Trend read_trend(Database& database, const TrendQuery& query) {
       std::max<std::int64_t>((span / tier->step + query.most_points - 1) / query.most_points, 1);
   const Seconds step = tier->step * parts;
   // A coarse step is written only with the second that follows it.
-  const Seconds to = tier == tiers.begin() ? query.to : std::min(query.to, query.now - 1s);
+  const Seconds to = tier->step == 1s ? query.to : std::min(query.to, query.now - 1s);
   const Seconds end = to - to % tier->step;
   const std::int64_t points =
       std::clamp<std::int64_t>((end - query.from + step - 1s) / step, 0, query.most_points);
-  Trend trend{end - step * points, step};
+  return {tier->step, end - step * points, step, static_cast<std::size_t>(points)};
+}
 
-  std::vector<Mean> means(static_cast<std::size_t>(points));
+Trend read_trend(Database& database, const TrendQuery& query) {
+  const TrendGrid grid = grid_for(query, tiers);
+  std::vector<Mean> means(grid.points);
   const std::size_t position = query.series % series_per_row;
   for (const auto& [at, row] : database.query<std::int64_t, Blob>(
-           select_one_row_of_each_step, tier->step.count(), trend.first.count(), end.count(),
-           query.series - position)) {
-    means.at((Seconds{at} - trend.first) / step).add(readings_in(row, position));
+           one_row_of_each_step("trends", "means", "first"), grid.tier_step.count(),
+           grid.first.count(), grid.end().count(), query.series - position)) {
+    means.at(grid.point_of(Seconds{at})).add(readings_in(row, position));
   }
-  for (const Mean& mean : means) trend.means.push_back(mean.of(parts));
+  Trend trend{grid.first, grid.step};
+  for (const Mean& mean : means) trend.means.push_back(mean.of(grid.step / grid.tier_step));
   return trend;
 }
 

@@ -9,6 +9,7 @@
 #include <chrono>
 #include <cmath>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "gateway/store/database.hpp"
@@ -43,6 +44,36 @@ struct TrendQuery {
   Seconds now{};
   std::int64_t most_points = 0;
 };
+
+struct TrendTier {
+  Seconds step;
+  Seconds kept;
+};
+
+// The points that answer a query, each of which is the mean of some steps of one tier.
+struct TrendGrid {
+  Seconds tier_step{};
+  Seconds first{};
+  Seconds step{};
+  std::size_t points = 0;
+
+  [[nodiscard]] Seconds end() const { return first + step * static_cast<std::int64_t>(points); }
+  [[nodiscard]] std::size_t point_of(Seconds at) const {
+    return static_cast<std::size_t>((at - first) / step);
+  }
+};
+
+// The tiers are in order, from the finest.
+TrendGrid grid_for(const TrendQuery& query, std::span<const TrendTier> among);
+
+// Selects `at` and the columns. Its parameters are the step, the first time, the time after the
+// last, and the value of `key`.
+std::string one_row_of_each_step(std::string_view table, std::string_view columns,
+                                 std::string_view key);
+
+inline bool is_nearly_whole(std::int64_t parts, std::int64_t expected) {
+  return parts > 0 && parts * 10 >= expected * 9;
+}
 
 // Only complete steps. One that lacks more than a tenth of its parts is a gap.
 Trend read_trend(Database& database, const TrendQuery& query);

@@ -84,6 +84,8 @@ class ReadingsParser {
     const double time_s = time_in(cells);
     for (std::size_t input = 0; input < standard_input::count; ++input) {
       const auto [value, quality] = std::pair{values_[input], qualities_[input]};
+      if (quality && cells[*quality].empty())
+        throw InputError("a quality is empty, as in a row of totals; remove the row");
       if (!value || cells[*value].empty() || (quality && folded(cells[*quality]) != "good"))
         continue;
       readings.inputs[input].push_back(
@@ -131,9 +133,10 @@ double RecordedReadings::at(std::size_t input, double time_s) const {
 RecordedReadings parse_readings(std::string_view csv, const std::string& source) {
   std::optional<ReadingsParser> parser;
   std::istringstream lines{std::string{csv}};
+  const char line_end = csv.find('\n') == std::string_view::npos ? '\r' : '\n';
   std::size_t number = 0;
   try {
-    for (std::string line; ++number, std::getline(lines, line);) {
+    for (std::string line; ++number, std::getline(lines, line, line_end);) {
       if (parser) {
         parser->add(line);
       } else if (std::optional<CsvLayout> layout = CsvLayout::of(line)) {
