@@ -10,6 +10,19 @@ namespace {
 
 Scenario overload() { return load_scenario(TIDAL_SOURCE_DIR "/scenarios/overload.toml"); }
 
+// For each turbine, how many commands it accepted in the run's last second.
+std::vector<std::int64_t> last_commands(const Run& run) {
+  std::vector<std::int64_t> counts;
+  const TrueTime end = run.report.run.judged_until.value();
+  for (const UnitEvidence& unit : run.evidence.units) {
+    counts.push_back(std::ranges::count_if(unit.commands, [&](const Recorded<CommandRecord>& each) {
+      return each.at > end - 1s && each.at <= end && each.verdict == Verdict::accepted &&
+             each.kind == CommandKind::control;
+    }));
+  }
+  return counts;
+}
+
 TEST(Overload, TheArrayIsCalmOnTwoThirdsOfItsCoresWithoutThePause) {
   Scenario scenario = overload();
   scenario.events.clear();
@@ -46,6 +59,21 @@ TEST(SharedCores, LoseNoCycleToAHostsReturnIfItsAbsenceCostNone) {
   EXPECT_EQ(run.report.figures.missed, 0);
 }
 
+// Another host is dead, so every other unit needs each of this host's votes in time.
+TEST(SharedCores, LetPausedControllersCatchUpWithoutDelayingTheOthers) {
+  std::string events = R"({at_s = 0.1, do = "kill", target = "host:0"})";
+  for (int unit = 0; unit < 150; unit += 3) {
+    events +=
+        fmt::format(R"(, {{at_s = 0.5, do = "pause", target = "leader:{}", for_ms = 1000}})", unit);
+  }
+  Scenario scenario =
+      scenario_with(events, {.turbines = 150, .duration_s = 2, .setpoints_per_s = 0});
+  scenario.cores.count = 3;
+  const auto commands = last_commands(play(scenario));
+  for (std::size_t unit = 0; unit < commands.size(); ++unit)
+    EXPECT_TRUE(unit % 3 == 0 || commands[unit] >= 100) << unit << ": " << commands[unit];
+}
+
 TEST(SharedCores, LeaveNoFigureWithoutASampleAtZero) {
   const nlohmann::json report = report_json(
       play(parse_scenario("duration_s = 0.3\narray = { turbines = 1, hosts = 3 }", "idle")).report);
@@ -53,6 +81,50 @@ TEST(SharedCores, LeaveNoFigureWithoutASampleAtZero) {
        {"rejoin_ms_p99", "setpoint_ack_ms_p99", "setpoint_effect_ms_p99", "curtail_effect_ms_max"})
     EXPECT_TRUE(report.at(figure).is_null()) << figure;
   EXPECT_TRUE(report.at("skew_unit_us_p999").is_number());
+}
+
+// Each host has one core, which its groups fill to two thirds. From 0.5 s on it has half its speed.
+Run on_halved_cores(TurbineId groups, TurbineId group_size, int for_ms,
+                    std::string_view more_events = "") {
+  Scenario scenario = scenario_with(
+      fmt::format(
+          R"({{at_s = 0.5, do = "cpu_hog", target = "host:all", steal_percent = 50, for_ms = {}}}{})",
+          for_ms, more_events),
+      {.turbines = groups * group_size, .duration_s = 2.5, .setpoints_per_s = 0});
+  scenario.array.turbines_per_station = scenario.array.turbines_per_controller = group_size;
+  const Duration per_group = scenario.timing.cycle * 2 / 3 / groups;
+  scenario.cores = {.count = 3,
+                    .wake = per_group / group_size,
+                    .receive = 1us,
+                    .send = 1us,
+                    .replica = per_group / group_size};
+  return play(scenario);
+}
+
+TEST(HostsThatAreTooSmall, ShedWholeGroupsFromTheHighest) {
+  const auto commands = last_commands(on_halved_cores(8, 5, 2000));
+  EXPECT_THAT(std::vector(commands.begin(), commands.begin() + 25), testing::Each(testing::Ge(98)));
+  EXPECT_THAT(std::vector(commands.end() - 5, commands.end()), testing::Each(testing::Le(5)));
+}
+
+TEST(HostsThatAreTooSmall, ShedTheHighestTurbinesOfGroupsOfOne) {
+  const auto commands = last_commands(on_halved_cores(100, 1, 2000));
+  EXPECT_THAT(std::vector(commands.begin(), commands.begin() + 58), testing::Each(testing::Ge(98)));
+  EXPECT_THAT(std::vector(commands.end() - 10, commands.end()), testing::Each(testing::Le(2)));
+}
+
+TEST(HostsThatAreTooSmall, ServeAllAgainOnceTheyHaveTheirCpuBack) {
+  const auto run = on_halved_cores(8, 5, 300);
+  EXPECT_THAT(last_commands(run), testing::Each(testing::Ge(99)));
+  EXPECT_TRUE(run.report.recovered()) << summarize(run);
+}
+
+// Otherwise each host would shed whichever groups had last been away there.
+TEST(HostsThatAreTooSmall, StillBringBackALowGroupThatWasPaused) {
+  const auto commands = last_commands(on_halved_cores(8, 5, 2000, R"(,
+      {at_s = 0.7, do = "pause", target = "follower:0", for_ms = 100},
+      {at_s = 1.3, do = "kill", target = "leader:0"})"));
+  EXPECT_THAT(std::vector(commands.begin(), commands.begin() + 5), testing::Each(testing::Ge(98)));
 }
 
 // Scales the costs, so that the calm array needs this share of its cores.

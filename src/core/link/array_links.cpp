@@ -9,13 +9,14 @@
 namespace tidal {
 
 ArrayLinks::ArrayLinks(NodeId self, Incarnation incarnation, Hash schedule, Duration cycle,
-                       std::span<const Peer> peers, Formats formats)
+                       std::span<const Peer> peers, Formats formats, NetworkIndex networks)
     : self_(self),
       node_(std::make_unique<NodeLinks>(LinksStart{.self = self,
                                                    .incarnation = incarnation,
                                                    .schedule = schedule,
                                                    .cycle = cycle,
-                                                   .formats = formats},
+                                                   .formats = formats,
+                                                   .networks = networks},
                                         peers)) {
   relink(peers);
 }
@@ -51,8 +52,8 @@ void ArrayLinks::relink(std::span<const Peer> peers) {
   }
 }
 
-void ArrayLinks::open(Bytes bytes, LocalTime arrived) {
-  is_open_ = node_->open(bytes, arrived) != nullptr;
+void ArrayLinks::open(Bytes bytes, LocalTime arrived, NetworkIndex network) {
+  is_open_ = node_->open(bytes, arrived, network) != nullptr;
   arrived_ = arrived;
 }
 
@@ -73,6 +74,21 @@ void ArrayLinks::post(NodeId to, const Message& message, LocalTime not_after) {
   const UnitLinks& unit = units_.at(to.unit);
   const Instance node = unit.node_of(to);
   node_->post({&node, 1}, to.unit, unit.head(), message, {.not_after = not_after});
+}
+
+std::bitset<replicas_per_unit> ArrayLinks::offer(TurbineId unit,
+                                                 std::bitset<replicas_per_unit> replicas,
+                                                 const Message& message, LocalTime now) {
+  const UnitLinks& links = units_.at(unit);
+  Bounded<Instance, replicas_per_unit> nodes;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const Instance node = links.node_of(NodeId::replica(unit, index));
+    if (!replicas[index] || !node_->has_credit(node, now)) continue;
+    nodes.push_back(node);
+    replicas.reset(index);
+  }
+  node_->post(nodes, unit, links.head(), message);
+  return replicas;
 }
 
 std::optional<Datagram> ArrayLinks::transmit(LocalTime now) { return node_->transmit(now); }

@@ -23,7 +23,7 @@ struct LinksStart {
   Duration cycle{};
   Address address{};  // none for a gateway or a monitor, which only ever answers
   Formats formats{};
-  Duration routine_wait{};  // for which a frame that nothing awaits may wait for others
+  NetworkIndex networks = 1;  // on which the node has a socket
 };
 
 // How a row is to be sent.
@@ -61,7 +61,7 @@ class NodeLinks {
 
   // Checks a frame, and returns null if it is dropped. The result is valid until the next `open`,
   // and `bytes` must last while its rows are read. Its message is a Challenge or TimeOnly.
-  const Delivery* open(Bytes bytes, LocalTime arrived);
+  const Delivery* open(Bytes bytes, LocalTime arrived, NetworkIndex network = 0);
   // That frame's rows in turn, and then null. Each is of a unit in service of that link's group.
   // The caller may change a row, which is valid until the next call. It may also post meanwhile.
   Row* next_row();
@@ -76,6 +76,8 @@ class NodeLinks {
   void touch(Instance peer);
 
   [[nodiscard]] LinkRoom room_to(Instance peer, LocalTime now) const;
+  // Whether the link's budget would let a frame of orders leave now.
+  [[nodiscard]] bool has_credit(Instance peer, LocalTime now) const;
 
   // The next frame. Send it at once, because any delay counts as time on the wire.
   std::optional<Datagram> transmit(LocalTime now, Stamp stamp = {});
