@@ -35,7 +35,8 @@ def main() -> None:
         wait_until(lambda: sum("values" in it for it in farm.get("signals")["turbines"]) > 0)
         time.sleep(5)
         print(f"the change of type stopped {farm.get('summary')['stopped']} turbines")
-        wait_until(lambda: int(farm.get("summary")["whole_replicas"]) == 3 * flags.turbines)
+        replicas: int = 3 * flags.turbines
+        wait_until(lambda: int(farm.get("summary")["whole_replicas"]) == replicas)
         farm.tidal("restart", "--all")
         measure_cores(farm, "calm", lambda: time.sleep(60))
         print(f"{farm.get('summary')['commanded']} turbines are commanded")

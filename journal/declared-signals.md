@@ -10,4 +10,5 @@ A site's own signals, such as a gearbox's oil temperature, showed only as they w
 | `/metrics` | The quality as a label of the value; or a second metric | A second metric that is present only while a signal is not good. A label would end one series and begin another at each change. |
 | OPC UA | In the live stream; or a call once in each period | A call. The stream goes to every console ten times a second, and none of those needs these. |
 
-The options that lost were reckoned, and not built. `bench/declared_signals.py` times the three ways of reading.
+The options that lost were reckoned, and not built. `bench/declared_signals.py` times the three ways of reading. With 12 inputs at each of 1,000 turbines, five reads of `/metrics` took 12 to 41 ms,
+of `/api/v1/signals` 4 to 21 ms, and of one turbine's history 2 to 11 ms (one run, on a busy machine). The OPC UA bridge was not timed at that size.

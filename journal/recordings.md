@@ -39,7 +39,8 @@ These are single runs of `bench/recordings.py`, on a 32-core machine that was bu
 
 In the first run every turbine lacked the same number of rows, and missed five cycles later. That looks like two stalls of the machine, whose load was about 100, but no witness ran to prove it.
 At 200 calm turbines the plant took 0.24 cores and 100 MB, where it had taken 0.20 and 78 (one run each), so recording costs it about 2 µs a turbine-cycle.
-An export took 0.1 to 0.4 s. The sizes for 64 noisy inputs in the manual are reckoned, and not measured.
+An export took 0.1 to 0.4 s. The sizes for 64 noisy inputs in the manual are reckoned, and not measured. With 64 of the simulator's smooth ones, a recording took 81 kB.
+After a farm-wide stop, triggered recordings first held up those of stops, since all were fetched in the order of their ids. Stops now go first.
 
 ## What stays
 

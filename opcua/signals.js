@@ -1,8 +1,16 @@
 // The signals that turbines declare, as variables like Turbine/7/Signals/gear_oil. The live stream
 // does not carry them, so they are fetched once in each period.
+// @ts-check
 import { setImmediate as nextTurn } from "node:timers/promises";
 import { DataType, makeEUInformation, Range, StatusCodes } from "node-opcua";
 
+/** @typedef {import("node-opcua").StatusCode} StatusCode */
+/** @typedef {import("node-opcua").Namespace} Namespace */
+/** @typedef {{ name: string, unit: string, min: number, max: number }} Declared */
+/** @typedef {{ turbine: number, type: number, values?: (number | null)[], not_good?: Record<string, string> }} OfTurbine */
+/** @typedef {{ utc_ms: number, types: Declared[][], turbines: OfTurbine[] }} Answer */
+
+/** @type {Record<string, StatusCode>} */
 const statuses = {
   good: StatusCodes.Good,
   stale: StatusCodes.UncertainNoCommunicationLastUsableValue,
@@ -13,20 +21,26 @@ const statuses = {
   missing: StatusCodes.BadWaitingForInitialData,
 };
 
-/** A value that is too large for its scale comes as null, whatever its quality. */
+/**
+ * A value that is too large for its scale comes as null, whatever its quality.
+ * @param {number | null} value
+ */
 function statusOf(value, quality = "good") {
   const status = statuses[quality] ?? StatusCodes.Bad;
   return value === null && !status.isBad() ? StatusCodes.BadOutOfRange : status;
 }
 
-// A unit is any text, so it has no standard code.
+/** @param {string} text A unit is any text, so it has no standard code. */
 const unitOf = (text) => Object.assign(makeEUInformation("", text, text), { unitId: -1 });
 
 class SignalVariable {
-  #value;
+  /** @type {number | null} */
+  #value = null;
+  /** @type {StatusCode | undefined} */
   #status;
-  #declared;
+  #declared = "";
 
+  /** @param {Namespace} namespace @param {import("node-opcua").BaseNode} folder @param {string} name */
   constructor(namespace, folder, name) {
     this.node = namespace.addAnalogDataItem({
       nodeId: `s=${folder.nodeId.value}/${name}`,
@@ -42,18 +56,21 @@ class SignalVariable {
     });
   }
 
+  /** @param {Declared} signal */
   declare({ unit, min, max }) {
     const declared = `${min} ${max} ${unit}`;
     if (declared === this.#declared) return;
     this.#declared = declared;
+    /** @param {string} name @param {object} value */
     const set = (name, value) =>
       this.node
         .getPropertyByName(name)
-        .setValueFromSource({ dataType: DataType.ExtensionObject, value });
+        ?.setValueFromSource({ dataType: DataType.ExtensionObject, value });
     set("EngineeringUnits", unitOf(unit));
     set("EURange", new Range({ low: min, high: max }));
   }
 
+  /** @param {number | null} value @param {StatusCode} status @param {number} utc_ms */
   set(value, status, utc_ms) {
     const shown = status.isBad() ? null : value;
     if (shown === this.#value && status === this.#status) return;
@@ -65,23 +82,29 @@ class SignalVariable {
 
 export class DeclaredSignals {
   #namespace;
+  /** @type {Map<number, Map<string, SignalVariable>>} */
   #variables = new Map(); // by turbine, and then by name
 
+  /** @param {Namespace} namespace */
   constructor(namespace) {
     this.#namespace = namespace;
   }
 
-  /** Makes the nodes that an answer of /signals needs, which takes a while in a large farm. */
+  /**
+   * Makes the nodes that an answer of /signals needs, which takes a while in a large farm.
+   * @param {Answer} answer
+   */
   async learn({ types, turbines }) {
     let hasAdded = false;
     for (const { turbine, type } of turbines) {
       const known = this.#variables.get(turbine) ?? new Map();
-      const added = types[type].filter(({ name }) => !known.has(name));
+      const added = (types[type] ?? []).filter(({ name }) => !known.has(name));
       const folder = added.length > 0 && this.#folderOf(turbine);
       if (!folder) continue;
       for (const { name } of added) {
-        known.set(name, new SignalVariable(this.#namespace, folder, name));
-        known.get(name).set(null, StatusCodes.BadWaitingForInitialData, Date.now());
+        const variable = new SignalVariable(this.#namespace, folder, name);
+        known.set(name, variable);
+        variable.set(null, StatusCodes.BadWaitingForInitialData, Date.now());
       }
       this.#variables.set(turbine, known);
       hasAdded = true;
@@ -90,31 +113,40 @@ export class DeclaredSignals {
     return hasAdded;
   }
 
-  /** A signal that is no longer declared keeps its node, since clients may be subscribed to it. */
+  /**
+   * A signal that is no longer declared keeps its node, since clients may be subscribed to it.
+   * @param {Answer} answer
+   */
   update({ utc_ms, types, turbines }) {
     const listed = new Map(turbines.map((one) => [one.turbine, one]));
     for (const [turbine, variables] of this.#variables) {
-      const { type, values, not_good } = listed.get(turbine) ?? {};
+      const { type = -1, values, not_good = {} } = listed.get(turbine) ?? {};
       const left = new Set(variables.values());
       types[type]?.forEach((signal, index) => {
         const variable = variables.get(signal.name);
-        if (!left.delete(variable)) return;
+        if (!variable || !left.delete(variable)) return;
         variable.declare(signal);
         if (!values) return variable.set(null, StatusCodes.BadNoCommunication, utc_ms);
-        variable.set(values[index], statusOf(values[index], not_good[index]), utc_ms);
+        const value = values[index] ?? null;
+        variable.set(value, statusOf(value, not_good[index]), utc_ms);
       });
       for (const variable of left) variable.set(null, StatusCodes.BadOutOfService, utc_ms);
     }
   }
 
+  /** @param {number} utc_ms */
   markStale(utc_ms) {
     for (const variables of this.#variables.values()) {
       for (const one of variables.values()) one.set(null, StatusCodes.BadNoCommunication, utc_ms);
     }
   }
 
-  /** Null while the turbine itself has no node yet. */
+  /**
+   * Null while the turbine itself has no node yet.
+   * @param {number} turbine
+   */
   #folderOf(turbine) {
+    /** @param {string} path */
     const find = (path) => this.#namespace.findNode(`s=${path}`);
     const parent = find(`Turbine/${turbine}`);
     const options = { nodeId: `s=Turbine/${turbine}/Signals`, browseName: "Signals" };
@@ -126,7 +158,13 @@ export class DeclaredSignals {
   }
 }
 
-/** Calls of this fetch the signals from the gateway of a frame, if they are due. */
+/**
+ * Calls of the result fetch the signals from the gateway of a frame, if they are due.
+ * @param {DeclaredSignals} signals
+ * @param {number} period_ms
+ * @param {(url: string) => Promise<{ status: number, body: Answer }>} fetchAt
+ * @returns {(frame: { utc_ms: number }, url: string) => Promise<void>}
+ */
 export function signalFollower(signals, period_ms, fetchAt) {
   let due_ms = 0;
   let isFetching = false;

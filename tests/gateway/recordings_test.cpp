@@ -129,6 +129,25 @@ TEST_F(Recordings, AreTriggeredOnlyByAnEngineerAndOnlyAtTurbinesThatAreHeard) {
   EXPECT_TRUE(get("recordings").body.at("recordings").at(0).contains("triggered_by"));
 }
 
+TEST_F(Recordings, OfStopsAreFetchedBeforeTriggeredOnes) {
+  ASSERT_EQ(call(0, "POST", "recordings", {{"turbines", {0}}}).status, 201);
+  run(1s);
+  const std::string id = stop(0);
+  run(3s);
+  kill(0);
+  run(30s);
+  start(0);
+  std::vector<std::string> stored;
+  for (int polls = 0; stored.empty() && polls < 100; ++polls) {
+    run(100ms);
+    const Json list = get("recordings").body;
+    for (const Json& each : list.at("recordings")) {
+      if (each.at("state") == "stored") stored.push_back(each.at("id"));
+    }
+  }
+  EXPECT_THAT(stored, testing::ElementsAre(id));
+}
+
 TEST_F(Recordings, ThatTheTurbineLacksAreMissingAndNotAskedForAgain) {
   turbines[0].latch = {Cycle{50'000}, StopCause::overspeed};
   run(3s);

@@ -74,17 +74,19 @@ void add_signal_metrics(Exposition& out, const FarmSignals& signals) {
     }
   };
   out.metric("turbine_signal", "A declared input or output, while it is good.");
-  for_each_reading([&](TurbineId turbine, const std::string& label, const SignalReading& reading) {
-    if (const std::optional<double> value = reading.good_value())
-      out.line(fmt::format(FMT_COMPILE("{{turbine=\"{}\",{}}}"), turbine, label), *value);
-  });
+  for_each_reading(
+      [&](TurbineId turbine, const std::string& label, const DeclaredReading& reading) {
+        if (const std::optional<double> value = reading.good_value())
+          out.line(fmt::format(FMT_COMPILE("{{turbine=\"{}\",{}}}"), turbine, label), *value);
+      });
   out.metric("turbine_signal_not_good", "Present while it is not, with its quality.");
-  for_each_reading([&](TurbineId turbine, const std::string& label, const SignalReading& reading) {
-    if (reading.quality == MeasurementQuality::good) return;
-    out.line(fmt::format(R"({{turbine="{}",{},quality="{}"}})", turbine, label,
-                         name_of(reading.quality)),
-             1);
-  });
+  for_each_reading(
+      [&](TurbineId turbine, const std::string& label, const DeclaredReading& reading) {
+        if (reading.quality == MeasurementQuality::good) return;
+        out.line(fmt::format(R"({{turbine="{}",{},quality="{}"}})", turbine, label,
+                             name_of(reading.quality)),
+                 1);
+      });
 }
 
 }  // namespace tidal::gateway

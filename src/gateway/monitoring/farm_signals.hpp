@@ -9,7 +9,7 @@ namespace tidal::gateway {
 class Exposition;
 
 // An output is `good` while the turbine obeys a value for it, and otherwise `missing`.
-struct SignalReading {
+struct DeclaredReading {
   std::optional<double> value;
   MeasurementQuality quality = MeasurementQuality::missing;
 
@@ -24,7 +24,7 @@ std::vector<SignalScale> declared_signals(const SignalCatalog& catalog);
 struct FarmSignals {
   struct OfTurbine {
     TurbineId turbine = 0;
-    std::vector<SignalReading> readings;  // in that order, or none if they are not current
+    std::vector<DeclaredReading> readings;  // in that order, or none if they are not current
   };
 
   std::shared_ptr<const TurbineTypes> types;

@@ -96,7 +96,7 @@ Json json_of(const SignalScale& signal, std::span<const PointMean> points, std::
 
 }  // namespace
 
-void SignalMean::add(const SignalReading& reading) {
+void SignalMean::add(const DeclaredReading& reading) {
   if (reading.quality != MeasurementQuality::good) quality = reading.quality;
   if (const std::optional<double> value = reading.good_value()) {
     sum += *value;
@@ -104,7 +104,7 @@ void SignalMean::add(const SignalReading& reading) {
   }
 }
 
-SignalReading SignalMean::result() const {
+DeclaredReading SignalMean::result() const {
   return {good > 0 ? std::optional{sum / good} : std::nullopt, quality};
 }
 

@@ -36,8 +36,8 @@ class SignalTrends {
     std::int32_t good = 0;
     MeasurementQuality quality = MeasurementQuality::good;  // the last that was not
 
-    void add(const SignalReading& reading);
-    [[nodiscard]] SignalReading result() const;
+    void add(const DeclaredReading& reading);
+    [[nodiscard]] DeclaredReading result() const;
   };
 
  private:

@@ -28,9 +28,9 @@ FurtherOutputs obeyed_outputs(const SignalValues& values, const TurbineView& vie
   return is_obeyed(view.sample) ? values.outputs : FurtherOutputs{};
 }
 
-std::vector<SignalReading> declared_readings(const SignalValues& values, const TurbineView& view,
-                                             const SignalCatalog& catalog) {
-  std::vector<SignalReading> readings;
+std::vector<DeclaredReading> declared_readings(const SignalValues& values, const TurbineView& view,
+                                               const SignalCatalog& catalog) {
+  std::vector<DeclaredReading> readings;
   readings.reserve(catalog.inputs.size() + catalog.outputs.size());
   for (std::size_t index = standard_input::count; const SignalScale& input : catalog.inputs) {
     const Measurement each = values.inputs[index++];
@@ -40,8 +40,9 @@ std::vector<SignalReading> declared_readings(const SignalValues& values, const T
   const FurtherOutputs obeyed = obeyed_outputs(values, view);
   for (std::size_t index = 0; const SignalScale& output : catalog.outputs) {
     const std::optional<std::int32_t> counts = obeyed.at(index++);
-    readings.push_back(counts ? SignalReading{output.from_counts(*counts), MeasurementQuality::good}
-                              : SignalReading{});
+    readings.push_back(counts
+                           ? DeclaredReading{output.from_counts(*counts), MeasurementQuality::good}
+                           : DeclaredReading{});
   }
   return readings;
 }

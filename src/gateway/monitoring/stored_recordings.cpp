@@ -44,7 +44,8 @@ void StoredRecordings::await_triggered(std::span<const RecordingId> ids, const s
 std::vector<RecordingId> StoredRecordings::awaited() const {
   std::vector<RecordingId> ids;
   for (const auto& [turbine, cycle] : database_.query<TurbineId, std::uint64_t>(
-           "SELECT turbine, cycle FROM recordings WHERE state = 'awaited'")) {
+           "SELECT turbine, cycle FROM recordings WHERE state = 'awaited' "
+           "ORDER BY cause = '', rowid")) {
     ids.push_back({turbine, Cycle{cycle}});
   }
   return ids;

@@ -32,7 +32,7 @@ class StoredRecordings {
                   HistoryPlace place);
   // Their cycles are those of `now`.
   void await_triggered(std::span<const RecordingId> ids, const std::string& by);
-  [[nodiscard]] std::vector<RecordingId> awaited() const;
+  [[nodiscard]] std::vector<RecordingId> awaited() const;  // those of stops first
   // None if the turbine does not have it.
   void store(RecordingId id, const std::optional<Blob>& file);
   void prune(std::size_t turbines);

@@ -56,6 +56,7 @@ std::optional<recording::Buffer> RecordingDownload::take_file() {
 
 void RecordingFetcher::await(std::span<const RecordingId> ids) {
   std::map<RecordingId, FetchPlan> before = std::exchange(awaited_, {});
+  order_.assign(ids.begin(), ids.end());
   for (const RecordingId id : ids) {
     if (id.turbine < view_.turbines() && !view_.numbers().is_retired(id.turbine))
       awaited_[id] = before[id];
@@ -64,9 +65,12 @@ void RecordingFetcher::await(std::span<const RecordingId> ids) {
 
 void RecordingFetcher::advance(LocalTime now) {
   now_ = now;
-  for (auto& [id, plan] : awaited_) {
+  if (awaited_.empty()) order_.clear();
+  for (const RecordingId id : order_) {
     if (busy_groups_.size() >= most_downloads(view_.turbines())) return;
-    if (now < plan.due) continue;
+    const auto found = awaited_.find(id);
+    if (found == awaited_.end() || now < found->second.due) continue;
+    FetchPlan& plan = found->second;
     const TurbineId group = schedule_.units[id.turbine].group.first;
     if (busy_groups_.contains(group)) continue;
     plan.due = now + time_until_ready(id, now);

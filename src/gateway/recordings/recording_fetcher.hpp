@@ -36,7 +36,7 @@ class RecordingFetcher {
                    OnFetched on_fetched)
       : view_(view), schedule_(schedule), calls_(calls), on_fetched_(std::move(on_fetched)) {}
 
-  // Replaces the list.
+  // Replaces the list. Of those that are ready, the first go first.
   void await(std::span<const RecordingId> ids);
   // Begins those that are due.
   void advance(LocalTime now);
@@ -56,6 +56,7 @@ class RecordingFetcher {
   RecorderCalls& calls_;
   OnFetched on_fetched_;
   std::map<RecordingId, FetchPlan> awaited_;
+  std::vector<RecordingId> order_;
   std::set<TurbineId> busy_groups_;  // by their first turbines
   LocalTime now_;                    // of the last `advance`
 };
