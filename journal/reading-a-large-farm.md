@@ -24,12 +24,19 @@ The changes were measured together, so each row's share is all that is known of 
 | Reading energy, and finding events | 5.3% | 3.1% | Vectors replace maps that were built ten times a second. |
 | Sending | 5.8% | 12.5% | Nothing: more answers were sent. It is now on a thread of its own. |
 
-Three changes followed: prefetching the next unit's records, the witness's new file, and fewer lock comparisons. After them, four runs at a load of
-100 to 240 took 0.91, 1.12, 1.19 and 1.24 cores, and saved every order. Their status took 37 to 102 ms at the median, so they were starved.
-The least starved runs, before the witness's new file, took 1.46 and 1.50. The old build, run between two of the four, left 1,625 of 1,681 orders unsaved.
-Prefetching and the lock comparisons were tried alone, in turns: without them 821 of 1,275 orders went unsaved in both runs, and with them none.
+Three changes followed: prefetching the next unit's records, the witness's new file, and fewer lock comparisons. Reports then took 18% in all, where they had taken 25%.
+Prefetching was not measured cleanly by itself. Every run below saved every order. The old build, run between the two at the highest load, left 1,625 of 1,681 unsaved.
 
-**The aim of 0.7 is missed.** Forty watchers take 680 MB of status a second, and copying that into sockets alone costs 0.24 cores. The audit trail of 200 orders a second takes about 0.2.
+| The machine's load | Cores of both gateways | The status, median | Orders answered, p99 |
+|---|---|---|---|
+| 35 | **1.74; 1.64** | 2.5; 2.0 ms | 56; 57 ms |
+| about 35, with some starving | 1.41; 1.38 | 16; 15 ms | 218; 271 ms |
+| 100 | 1.19; 1.24 | 37; 51 ms | 369; 419 ms |
+| 240 | 1.12; 0.91 | 102; 79 ms | 2.5; 1.5 s |
+
+**The target of 1.5 cores is missed,** since only the first row kept up promptly. A quiet machine was not measured. What is left: reports 18%, sending 17%, writing the status 8%,
+the snapshot and alarms 8%, the ledgers' files 7%, energy 5%. Forty watchers take 680 MB of status a second, and copying that into sockets alone costs 0.24 cores.
+To try: one set of turbines' views for the status, the snapshot, energy and the export limit, which now make one each (7%), and prefetching in the links (5%).
 At 10,000 turbines and 10 ms the gateways fell behind ([READ-1](bugs/read-1.md)).
 
 Huge pages gained nothing (1.547 and 1.546 cores at 2,000, with `glibc.malloc.hugetlb=1`). Compression was not tried: by arithmetic, deflating the status twenty times a second costs what it saves.
