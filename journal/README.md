@@ -81,6 +81,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [cpu](cpu.md): where the controllers' CPU goes, what lowered it, and how many turbines a machine carries
 - [gateway-cost](gateway-cost.md): where the gateways' CPU goes, and a farm's curtailment in half the time
 - [waits](waits.md): what users wait for, and what grew faster than its work
+- [reading-a-large-farm](reading-a-large-farm.md): the gateways at 4,000 turbines, what left their loop, the console in sheets, and the checker's memory
 - [names-and-layout](names-and-layout.md): the literature's words, a replica in roles, and proof that nothing changed
 - [initialized-disks](initialized-disks.md): no service starts on a folder that nobody initialized
 - [witness-handover](witness-handover.md): an empty gateway starts as a copy of another
@@ -144,6 +145,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [energy-stretches](energy-stretches.md): adding up what two gateways each saw
 - [late-demands](late-demands.md): keeping a driver's deadline for it
 - [recordings](recordings.md): every cycle around a stop, pulled from the turbine
+- [declared-signals](declared-signals.md): a site's own signals in history, metrics and OPC UA
 - [stored-recordings](stored-recordings.md): a stop's recording through a plant's restart
 - [logins-behind-a-proxy](logins-behind-a-proxy.md): guessers who share an address with operators
 - [one-drained-host](one-drained-host.md): drains that units keep, in place of the gateways' notes

@@ -4,14 +4,15 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-46 are open. Of those, 5 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+53 are open. Of those, 10 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
-## Open: tried, and not fixed in full (39)
+## Open: tried, and not fixed in full (41)
 
 **Starting, moving and maintaining**
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3, LISTED-38](noise-3.md))
 
 **Found since the audit**
+- A group whose library keeps 8 KiB for each turbine takes over 2 s to rejoin ([BULKY-1](bulky-1.md))
 - A gateway that saw a stop only during an outage later holds or switches off turbines that lost nothing ([CUTS-2](cuts-2.md))
 - A gateway's very old disk can hold a turbine that has lost nothing ([HOLD-4, LISTED-41](hold-4.md))
 - A returning gateway switches a turbine off for a trip that was dealt with ([LATCH-4](latch-4.md))
@@ -42,6 +43,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - Old disks can drop a lock that was never `saved`, and a seventh holder displaces the oldest ([LISTED-66](listed-66.md))
 - The documents disagree with each other ([LISTED-68](listed-68.md))
 - Orders that are saved after a start was forced during a move can be lost ([LISTED-7](listed-7.md))
+- Gateways are not shown to keep up with 10,000 turbines at a 10 ms cycle ([READ-1](read-1.md), no test yet)
 - With 400 turbines under ROSCO, one 32-core machine breaks P4 and P7 ([ROSCO-1, LISTED-39](rosco-1.md))
 - Short stalls of the machine grow into safe stops ([SCALE-2](scale-2.md))
 - Near capacity, pauses of 50 ms latch turbines ([SCALE-3](scale-3.md))
@@ -51,18 +53,23 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - 400 turbines under ROSCO, which 3bddfc9d nearly carried, now stop without any fault ([TOLL-1](toll-1.md))
 - Five promises are weaker than in 793f886a, and are neither restored nor accepted ([WEAKER-1](weaker-1.md))
 
-## Open: not reached (7)
+## Open: not reached (12)
 
 **Found since the audit**
 - After forced starts, a unit can stay blocked as `disks_disagree` ([LISTED-27](listed-27.md))
 - Hosts that lose each other stop turbines that all still reach ([LISTED-42](listed-42.md))
 - After three steps of a rotation without a reload, the manual's remedy fails ([QUAY-5](quay-5.md))
+- The console's picture of the schedule is illegible with a long cycle ([READ-2](read-2.md), no test yet)
+- The OPC UA bridge's test of trusted certificates failed once ([READ-3](read-3.md), no test yet)
 - A controller's account of its replicas and their saves is under no checksum ([SHOAL-8](shoal-8.md), no test yet)
 - The judges check only part of an automatic restart, and trust a turbine's word on a proof test ([SHOAL-9](shoal-9.md), no test yet)
 - After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
 - The simulator's oracle flags an order that a power cut lost before it was saved ([WRACK-1](wrack-1.md))
+- The energy report can take back time that it has shown in a category ([WRACK-4](wrack-4.md))
+- A library that leaks or is slow at many turbines costs the rest of their group cycles ([WRACK-5](wrack-5.md), no test yet)
+- A lock that the hosts lose unsynced can hold its turbine, though no disk has gone back ([WRACK-6](wrack-6.md), no test yet)
 
-## Fixed (939)
+## Fixed (941)
 
 **Control, stops and locks**
 - With the plant's disk failing, one stall leaves every turbine uncontrolled ([SIM-2, CORE-9, SITE-7](sim-2.md))
@@ -1016,3 +1023,5 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - With an Idempotency-Key, a parameter that the law lacks is `saved` ([WITNESS-7](witness-7.md))
 - Removing a dead gateway held every turbine ([WITNESS-8](witness-8.md))
 - One gateway's read-only disk holds the whole farm, for an export limit that was never set ([WITNESS-9, FIELD-7](witness-9.md))
+- With deputies, a keyed order applied twice once the gateways had lost their disks ([WRACK-2](wrack-2.md))
+- `tidal check` reported wrong commands after a library overran at one replica ([WRACK-3](wrack-3.md))
