@@ -16,6 +16,8 @@ modelled lanes that were about to go. [Direct sockets](direct-sockets.md) has th
 The filter also kept recordings from using up a link's challenges, which are limited to one in 2 ms. Without it, frames replayed at both ends kept a restarted node out for good.
 So a link remembers the highest frame that it has refused from each of four senders, and challenges only a higher one.
 
+A calm array of 1,000 turbines in groups of 50, under 200 orders a second, now takes 140 bytes and 0.24 datagrams a turbine-cycle. Other changes share in that.
+
 Groups of one at a station no longer share datagrams. With a host dead and returning, 186 such turbines peak at 15.5 datagrams a turbine-cycle, where lanes took 6.3. Groups are the cure.
 
 ## Priorities on shared cores
@@ -42,6 +44,8 @@ A rule for each controller by itself would shed different groups on different ho
 | Whole rows, with no copies after an outage or on a congested link, and a budget for backlogs | none; 1, with five seeds of six | |
 | … and no part of a long backlog inside a sample | none; 1 | |
 | **… and odd and even turbines take turns** | none; none, with six seeds | A turbine that is being served sends about five entries of backlog in a cycle |
+
+Taking turns made a turbine with 64 inputs too slow to catch up, and cost 29 cycles when another host then died. So a turbine whose budget exceeds one backlog row takes no turns.
 
 So a group of one keeps its own layout, and "one layout, one code" is a miss. A lone unit repairs a lost sample inside its next one, and copies at the first loss.
 A large group does neither, and the first row suggests that it recovers more slowly from heavy loss.

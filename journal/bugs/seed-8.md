@@ -9,7 +9,7 @@ That happened for 2 of 26 seeds at 2826b930, and for 4 of 28 in format 14. Those
 
 **Cause:** The running array needs 96% of those cores. A lane that is never idle leaves its core idle for a sixteenth of each cycle, since Linux would otherwise stop it, so it then sheds its highest turbines for good. A first start needs all three replicas, and one of theirs is never woken.
 
-**Fix:** In part. The simulated lanes rested for longer than real ones, and now do not. The array then starts with seeds 1 to 3, in up to 16 s, and not with seed 4. In groups of 25 the same array needs 0.7 of a core in all, and starts.
+**Fix:** In part. Lanes and their rest are gone, and the case now starts with seeds 1 to 6. But the simulator does not model the supervisor, which takes real-time priority from whatever exceeds 90% of a host's cores. No real array has been started that full.
 
 **Test:** `tests/open_bugs/scenarios/cold-start-on-busy-cores.toml`.
 

@@ -38,7 +38,7 @@ class AssignmentTest(unittest.TestCase):
         self.sequence += 1
         route = SCHEDULE, UNIT, index, UNIT, frames.TURBINE_INDEX, host, 4000
         sequences = process + host, self.sequence, incarnation, self.links.all[index, host].count_send(0)
-        header = frames.Header(frames.MARK, False, frames.FORMAT, *route, *sequences, 0, 0, frames.SYNCHRONIZED, host)
+        header = frames.Header(frames.MARK, False, frames.FORMAT, *route, *sequences, 0, 0, frames.SYNCHRONIZED, host, 0)
         row = frames.pack_row(UNIT, frames.Row(life, 0, False, assignment, frames.TIME_ONLY, b""))
         frame = frames.unseal(frames.seal(header, row, key or key_of(index, host)), SCHEDULE, UNIT, self.links.all)
         link = self.links.all[index, host]
