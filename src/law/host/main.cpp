@@ -33,8 +33,7 @@ int* library_errno = nullptr;
 void end_if_damaged() {
   constexpr std::size_t scrubbed_pages = 2;  // so that a pass over ROSCO takes ten seconds
   pages.prefetch();
-  if (!scrubber.are_next_intact(pages, scrubbed_pages) || !pages.write_difference({}))
-    end_process();
+  if (!scrubber.are_next_intact(pages, scrubbed_pages) || !pages.are_clean()) end_process();
 }
 
 // A group's calls follow each other within microseconds, so the first of them checks for all.
@@ -214,7 +213,12 @@ HostAnswer check_state() {
 
 HostAnswer call_from_given_state() {
   if (check_state() != HostAnswer::done) return HostAnswer::refused;
-  if (!pages.apply(given_state())) return refuse("its state has too many pages to share a host");
+  constexpr std::size_t pages_saved_briefly = 4;  // in about a head start
+  const bool is_brief = mailbox->put_aside_after_us != 0;
+  if (!pages.apply(given_state(), is_brief ? pages_saved_briefly : SIZE_MAX)) {
+    return refuse("its state has too many pages for a shared host",
+                  is_brief ? HostAnswer::put_aside : HostAnswer::refused);
+  }
   put_inputs();
   *library_errno = 0;  // it is no part of the state, and many libraries test it without clearing it
   const HostAnswer answer = guarded_call(call_discon);
