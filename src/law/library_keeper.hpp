@@ -1,7 +1,7 @@
 // A replica's DISCON libraries. The thread that runs the cycle may not read a file or start a
-// process, so a second thread does that for it. That thread watches the folder of laws, takes up a
-// library when the replica wants it, and lets it go once the replica no longer does. A library that
-// no replica of the group wants has no process.
+// process, so a second thread does that for all the replicas of a group. That thread watches the
+// folder of laws, takes up a library when the replica wants it, and lets it go once the replica no
+// longer does. A library that no replica of the group wants has no process.
 //
 // One that cannot be started is withdrawn, and tried again now and then. Meanwhile the replica
 // lacks that law, and says so in its reports.
@@ -39,13 +39,15 @@ class OnDemandLaw final : public RunningLaw {
   enum class LibraryStage : std::uint8_t { idle, wanted, ready, retired };
 
   struct StartedLibrary {
-    StartedLibrary(GroupLibraries& group, Hash fingerprint, const HostOptions& options)
-        : library(group, fingerprint, options), law(library, options.cycle), type(options.type) {}
+    StartedLibrary(std::shared_ptr<SharedLibrary> shared, Duration cycle, TypeTag its_type)
+        : library(std::move(shared)), law(library, cycle), type(its_type) {}
 
     TurbineLibrary library;
     LibraryLaw law;
     TypeTag type;
   };
+
+  void between_wakes();
 
   std::atomic<LibraryStage> stage_ = LibraryStage::idle;
   std::atomic<Hash> offered_{};
@@ -53,8 +55,7 @@ class OnDemandLaw final : public RunningLaw {
   std::atomic<bool> has_died_ = false;
   std::atomic<bool> is_removed_ = false;
   std::unique_ptr<StartedLibrary> started_;  // the cycle's thread uses it only while it is ready
-  std::atomic<bool> has_cause_ = false;      // while set, the text is the second thread's
-  std::array<char, 256> cause_{};
+  std::atomic<bool> has_cause_ = false;      // while set, `cause_` is the second thread's
 
   // Of the cycle's thread. A library that is started again has lost its state, so `law_` stays null
   // until the replica has given it one.
@@ -64,19 +65,47 @@ class OnDemandLaw final : public RunningLaw {
   os::Semaphore* wake_ = nullptr;
   std::atomic<bool>* needs_update_ = nullptr;
 
+  std::array<char, 256> cause_{};
+
   // Of the second thread.
   std::optional<InstalledLibrary> installed_;
+  StartingLibrary starting_;
+  TypeTag starting_for_{};
   std::string failure_;  // of the last start
   TrueTime retry_at_;
 };
 
+class LibraryKeeper;
+
+// The second thread of a group's keepers, which it must outlive. It gets the cores of the thread
+// that makes the first of them.
+class GroupKeeper {
+ public:
+  // `server` is the socket of a LibraryServer.
+  GroupKeeper(int server, std::size_t turbines) : libraries_(server, turbines) {}
+  ~GroupKeeper();
+
+ private:
+  friend class LibraryKeeper;
+
+  void add(LibraryKeeper& keeper);
+  void remove(LibraryKeeper& keeper);
+  void serve();
+
+  GroupLibraries libraries_;
+  std::mutex mutex_;  // guards `keepers_`, and is held while they are tended
+  std::vector<LibraryKeeper*> keepers_;
+  std::atomic<bool> is_closing_ = false;
+  os::Semaphore wake_;
+  std::thread thread_;
+};
+
 class LibraryKeeper {
  public:
-  // `group` must outlive it, and `owner` begins each line that it logs. Its
-  // thread gets the calling thread's cores.
-  LibraryKeeper(std::filesystem::path folder, GroupLibraries& group, HostOptions options,
+  // `owner` begins each line that it logs.
+  LibraryKeeper(std::filesystem::path folder, GroupKeeper& group, HostOptions options,
                 std::string owner);
-  ~LibraryKeeper();
+  ~LibraryKeeper() { group_->remove(*this); }
 
   // These three are for the cycle's thread. Call `update` between wakes. It returns whether the
   // fingerprints have changed.
@@ -86,14 +115,18 @@ class LibraryKeeper {
   void follow(const NodeConfig& unit);
 
  private:
-  void serve();
+  friend class GroupKeeper;
+
+  bool take_news();
+  bool tend();
   void read_folder();
   void tend(OnDemandLaw& place);
-  std::unique_ptr<OnDemandLaw::StartedLibrary> start(OnDemandLaw& place);
+  bool try_to_start(OnDemandLaw& place);
 
   std::atomic<bool> needs_update_ = false;  // so that a replica with no library reads nothing else
+  Bounded<OnDemandLaw*, limits::laws> in_use_;  // of the cycle's thread: those that were not idle
   std::filesystem::path folder_;
-  GroupLibraries* group_;
+  GroupKeeper* group_;
   std::mutex mutex_;  // guards `options_`. It is held only to copy them
   HostOptions options_;
   std::string owner_;
@@ -101,9 +134,6 @@ class LibraryKeeper {
   std::vector<HostedLaw> hosted_;
   std::filesystem::file_time_type folder_changed_;
   TrueTime next_reading_;
-  std::atomic<bool> closing_ = false;
-  os::Semaphore wake_;
-  std::thread thread_;
 };
 
 }  // namespace tidal::law
