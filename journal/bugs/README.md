@@ -4,7 +4,7 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-53 are open. Of those, 10 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+54 are open. Of those, 11 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
 ## Open: tried, and not fixed in full (41)
 
@@ -53,7 +53,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - 400 turbines under ROSCO, which 3bddfc9d nearly carried, now stop without any fault ([TOLL-1](toll-1.md))
 - Five promises are weaker than in 793f886a, and are neither restored nor accepted ([WEAKER-1](weaker-1.md))
 
-## Open: not reached (12)
+## Open: not reached (13)
 
 **Found since the audit**
 - After forced starts, a unit can stay blocked as `disks_disagree` ([LISTED-27](listed-27.md))
@@ -61,6 +61,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - After three steps of a rotation without a reload, the manual's remedy fails ([QUAY-5](quay-5.md))
 - The console's picture of the schedule is illegible with a long cycle ([READ-2](read-2.md), no test yet)
 - The OPC UA bridge's test of trusted certificates failed once ([READ-3](read-3.md), no test yet)
+- A controller that loses its core in the middle of a wake waits for that core ([ROAM-1](roam-1.md), no test yet)
 - A controller's account of its replicas and their saves is under no checksum ([SHOAL-8](shoal-8.md), no test yet)
 - The judges check only part of an automatic restart, and trust a turbine's word on a proof test ([SHOAL-9](shoal-9.md), no test yet)
 - After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))

@@ -1,6 +1,6 @@
 # ROAM-1: A controller that loses its core in the middle of a wake waits for that core
 
-**State:** open
+**State:** open, not reached
 
 **Found by:** `scenarios/slow-core.toml` with 60 turbines and `steal_percent = 100`.
 
