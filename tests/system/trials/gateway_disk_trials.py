@@ -45,6 +45,9 @@ async def gateways_whose_disks_are_replaced_in_turn_keep_what_they_witnessed(t):
         )
 
     await replace_in_turn(t)
+    # The units save again when they meet a new gateway. If the power failed just then, one gateway
+    # could know more than the other, and would rightly refuse to give up its disk.
+    await asyncio.sleep(1)
     await site.switch_off()
     site.switch_on(*site.gateways)
     await replace_in_turn(t)  # by gateways that have heard no host
