@@ -90,6 +90,21 @@ and that work cannot be abandoned like a call. The host already pauses until its
 A replica's cycle under ROSCO then takes about 20 µs in the quieter profile. ROSCO and its libraries take 1.2 of them, since they stay hot. The two switches of process take about 5, and the scan 1.2. About 9 are the controller's work under any law.
 So what is left to gain is the switches. A batch would save them, but each step would be taken twice, and the mailbox would hold other turbines' states while the library runs. It is not built.
 
+## Drills
+
+`tidal drill` on one 32-core VM that was compiling throughout, with the load beside each run. Every command equalled a lone copy's in the runs whose whole output was kept, and P1 held in all. These are all the runs of the finished code, at 410a4494.
+
+| Scenario | Load; longest stall | Start | Controller cores | Outcome |
+|---|---|---|---|---|
+| `groups-rosco`: 1,000 turbines | 57; 21 ms | 0.7 s | 7.8 | Every promise held, but the stalls cost 4,022 cycles and 157 brief stops |
+| | 112; 8 ms | 1.0 s | 7.6 | No cycle missed |
+| `groups-rosco-server-returns`: 2,000 | 49; 2.5 ms | 2.1 s | 11.3 | No cycle missed, and rejoins in 752 ms at p99 |
+| | 111; 36 ms | 1.2 s | 11.7 | **P4 broken:** 1,679 brief stops, of which the checker calls 250 needless. The plant was late too. Rejoins in 1,110 ms |
+| `calm-rosco`: 400 in groups of one | 147; 105 ms | 2.1 s | 18.3 | 70 latched, so [TOLL-1](bugs/toll-1.md) stays open |
+
+The library is first called about three seconds into a drill, so the steady figure for 1,000 is nearer 8 cores. That meets the limit of 10, and misses the aim of 6.
+Two earlier forms failed the drill of 2,000 from overload, one with lanes and one without, at loads of 80 to 130. It still needs a run on a quiet machine.
+
 ## Rejoining
 
 Fifty replicas with a checkpoint of 9 kB took 5.4 s to rejoin in the simulator, where the links' budget should allow 1.5. A trace showed that each fetched its checkpoint two or three times.
