@@ -368,16 +368,14 @@ void SimulatedProcess::sleep() {
     return rest();
   }
   woken_early_ = interrupted_ || (wake_on_datagram_ && !socket_.empty());
-  const auto is_sample = [this](const QueuedDatagram& each) {
-    return is_from_station(*each.packet);
-  };
+  const auto is_sample = [](const QueuedDatagram& each) { return is_from_station(*each.packet); };
   if (latest_alarm_ && std::ranges::any_of(socket_, is_sample)) latest_alarm_.reset();
   const TrueTime alarm = latest_alarm_.value_or(alarm_);
   const bool at_once = woken_early_ || alarm <= env_.now();
   schedule_step(LoopStep::wake, at_once ? env_.now() + 1us : on_tick(alarm) + draw_lateness());
 }
 
-bool SimulatedProcess::is_from_station(const Packet& packet) const {
+bool SimulatedProcess::is_from_station(const Packet& packet) {
   Header header;
   return Decoder{packet.bytes()}.get(header) && header.from.is_turbine();
 }

@@ -155,7 +155,7 @@ class SimulatedProcess : public PacketReceiver, private EventHandler, private Co
   void send(const Datagram& frame);
   void send_sealed();
   void sleep();
-  [[nodiscard]] bool is_from_station(const Packet& packet) const;
+  [[nodiscard]] static bool is_from_station(const Packet& packet);
   [[nodiscard]] TrueTime on_tick(TrueTime alarm) const;
   Duration draw_lateness();
   Duration draw_overload_delay(double chance);
