@@ -43,4 +43,5 @@ To the protocol that is an old disk, as before.
 | `AWitnessFile.KeepsEveryTurbineOfALargeFarm` | `...KeepsEveryTurbineOfAFarmThatGrows` |
 | Tests and a trial that damage, remove or block the file `witness-0` | The same, with the file `witness` |
 
-`AGroupsStore.LosesNothingSavedToKillsFailedSyncsAndPowerCuts` is unchanged. Two tests are new, each with a planted bug: a state that rests while others go round the ring, and a copy in the file's place.
+`AGroupsStore.LosesNothingSavedToKillsFailedSyncsAndPowerCuts` is unchanged, but it no longer catches a store that reuses blocks before it has synced what it found, because the ring is slow to come round.
+Three tests are new, each with a planted bug: that one, a state that rests while others go round the ring, and a copy in the file's place.

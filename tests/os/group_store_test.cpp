@@ -124,6 +124,23 @@ TEST(AGroupsStore, LosesOnlyTheStatesInADamagedBlockAndIsUntouchedIfOneCannotBeR
   EXPECT_FALSE(unread.write(0, numbered(20)));
 }
 
+TEST(AGroupsStore, KeepsItsOnlyDurableStateHoweverManyProcessesDieUnsynced) {
+  constexpr Group group{0, 2};
+  LargeCachedFile file;
+  GroupStore first{file, group};
+  ASSERT_TRUE(save_all(first, group, 10));
+  file.is_syncing = false;
+  for (int process = 0; process < 8; ++process) {
+    GroupStore store{file, group};
+    ASSERT_FALSE(save_all(store, group, 20));
+  }
+  // A power cut tears every block that has changed since the sync.
+  for (std::size_t at = 0; at < file.cache.size(); ++at) {
+    if (file.cache[at] != file.platter[at]) file.cache[at] = ~file.platter[at];
+  }
+  EXPECT_EQ(number_in(GroupStore{file, group}, 0), 10U);
+}
+
 TEST(AGroupsStore, KeepsAStateThatRestsWhileOthersGoRoundTheFile) {
   constexpr Group group{0, 3};
   LargeCachedFile file;
@@ -159,6 +176,12 @@ TEST(AGroupsStore, OfAnotherGroupIsRefusedAndUntouchedWhicheverUnitHasSaved) {
       LargeCachedFile file;
       GroupStore written{file, writer};
       ASSERT_TRUE(written.write(unit, numbered(1)) && written.sync());
+      // Its only intact block then lies beyond the file of a smaller group.
+      if (writer.size == limits::units_per_group && unit != writer.first) {
+        std::swap_ranges(file.cache.begin(), file.cache.begin() + Store::block_bytes,
+                         file.cache.end() - Store::block_bytes);
+        file.platter = file.cache;
+      }
       for (const Group& reader : groups) {
         if (reader == writer) continue;
         GroupStore store{file, reader};
