@@ -27,6 +27,7 @@ need no protocol of their own. Logs are copied by change number. An empty gatewa
 pages in a file.
 
 Where two gateways observed the same cycles, the one that had watched for longer counts. That one rule replaced the fixes of LOGBOOK-2 and WARDEN-4.
+But it took back time that a report had shown, so it now applies only to a way back to power whose stop one gateway missed ([WRACK-4](bugs/wrack-4.md)).
 
 ## Wrong guesses
 

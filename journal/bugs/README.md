@@ -6,7 +6,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 
 54 are open. Of those, 11 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
-## Open: tried, and not fixed in full (41)
+## Open: tried, and not fixed in full (43)
 
 **Starting, moving and maintaining**
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3, LISTED-38](noise-3.md))
@@ -44,6 +44,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - The documents disagree with each other ([LISTED-68](listed-68.md))
 - Orders that are saved after a start was forced during a move can be lost ([LISTED-7](listed-7.md))
 - Gateways are not shown to keep up with 10,000 turbines at a 10 ms cycle ([READ-1](read-1.md), no test yet)
+- The OPC UA bridge's test of trusted certificates failed once ([READ-3](read-3.md), no test yet)
 - With 400 turbines under ROSCO, one 32-core machine breaks P4 and P7 ([ROSCO-1, LISTED-39](rosco-1.md))
 - Short stalls of the machine grow into safe stops ([SCALE-2](scale-2.md))
 - Near capacity, pauses of 50 ms latch turbines ([SCALE-3](scale-3.md))
@@ -52,21 +53,20 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A large group with many signals, or on a slow link, latches stops that the ride-through should cover ([SHOAL-2](shoal-2.md))
 - 400 turbines under ROSCO, which 3bddfc9d nearly carried, now stop without any fault ([TOLL-1](toll-1.md))
 - Five promises are weaker than in 793f886a, and are neither restored nor accepted ([WEAKER-1](weaker-1.md))
+- The energy report can take back time that it has shown in a category ([WRACK-4](wrack-4.md))
 
-## Open: not reached (13)
+## Open: not reached (11)
 
 **Found since the audit**
 - After forced starts, a unit can stay blocked as `disks_disagree` ([LISTED-27](listed-27.md))
 - Hosts that lose each other stop turbines that all still reach ([LISTED-42](listed-42.md))
 - After three steps of a rotation without a reload, the manual's remedy fails ([QUAY-5](quay-5.md))
 - The console's picture of the schedule is illegible with a long cycle ([READ-2](read-2.md), no test yet)
-- The OPC UA bridge's test of trusted certificates failed once ([READ-3](read-3.md), no test yet)
 - A controller that loses its core in the middle of a wake waits for that core ([ROAM-1](roam-1.md), no test yet)
 - A controller's account of its replicas and their saves is under no checksum ([SHOAL-8](shoal-8.md), no test yet)
 - The judges check only part of an automatic restart, and trust a turbine's word on a proof test ([SHOAL-9](shoal-9.md), no test yet)
 - After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
 - The simulator's oracle flags an order that a power cut lost before it was saved ([WRACK-1](wrack-1.md))
-- The energy report can take back time that it has shown in a category ([WRACK-4](wrack-4.md))
 - A library that leaks or is slow at many turbines costs the rest of their group cycles ([WRACK-5](wrack-5.md), no test yet)
 - A lock that the hosts lose unsynced can hold its turbine, though no disk has gone back ([WRACK-6](wrack-6.md), no test yet)
 

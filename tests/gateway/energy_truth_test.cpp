@@ -256,5 +256,57 @@ TEST_P(EnergyAgainstTheTruth, EveryFigureIsRightOrMarkedAsUnknown) {
   }
 }
 
+// A gateway that reads every tenth cycle, and writes every hundredth.
+struct Watcher {
+  EnergyLog log{{}, rules};
+  std::vector<EnergyReading> unwritten;
+  EnergyTotals shown;
+
+  void show() {
+    EnergyTotals totals;
+    for (const EnergyRow& row : log.rows(one_day, {}, first_date + 24h)) totals += row.totals;
+    const EnergyTotals gained = totals - std::exchange(shown, totals);
+    EXPECT_GE(std::ranges::min(gained.time_ms), 0);
+  }
+
+  void check(const EnergyTotals& truth) {
+    EXPECT_LT(std::abs(shown.energy_j / 100 - shown.observed_ms()), 10) << "shares are rounded";
+    for (const std::int64_t error_ms : (shown - truth).time_ms)
+      EXPECT_LE(std::abs(error_ms), 2'000);
+    EXPECT_LE(log.changes_after({}).records.spans.size(), 40U);
+  }
+};
+
+void watch_from_two_gateways(Random random, double change_chance) {
+  std::array<Watcher, 2> watchers;
+  EnergyTotals truth;
+  EnergyReading now{{first_date, Cycle{1'000}, 1}, {}, false, RunId{1}, 1};
+  for (int cycle = 0; cycle < 20'000; ++cycle) {
+    now.at += 10ms;
+    now.cycle = now.cycle + 1;
+    now.meter_j += 1'000;
+    if (random.chance(change_chance))
+      now.point.category = static_cast<TimeCategory>(random.below(time_category_names.size()));
+    truth.time_ms.at(static_cast<std::size_t>(now.point.category)) += 10;
+    for (std::uint16_t own = 0; own < 2; ++own) {
+      Watcher& watcher = watchers.at(own);
+      if (cycle % 10 == 4 * own) watcher.unwritten.push_back(now);
+      if (cycle % 100 != 40 * own) continue;
+      watcher.log.record({{0, std::exchange(watcher.unwritten, {})}}, now.at);
+      if (random.chance(0.1)) sweep(watchers.at(1 - own).log, own, watcher.log);
+      std::ranges::for_each(watchers, &Watcher::show);
+    }
+  }
+  for (Watcher& watcher : watchers) watcher.check(truth);
+}
+
+// WRACK-4. Two gateways read one turbine at different moments, and each may be the further on.
+TEST(EnergyOfTwoWatchers, NeverTakesBackTimeFromACategoryAndNeedsFewSpans) {
+  for (std::uint64_t seed = 0; seed < 12 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    watch_from_two_gateways(Random{seed}, seed % 2 == 0 ? 0.0003 : 0.01);
+  }
+}
+
 }  // namespace
 }  // namespace tidal::gateway

@@ -10,9 +10,10 @@ namespace tidal::gateway {
 namespace {
 
 // A running turbine may change its category with every reading, as its power touches a limit. So
-// such changes end only spans of this length, and only so many in one period.
-constexpr std::int64_t shortest_while_running_ms = 20'000;
+// such changes end only so many spans in one period. After that, a stop or its end does so only if
+// the span has this length.
 constexpr int most_while_running = 8;
+constexpr std::int64_t shortest_while_running_ms = 20'000;
 
 // A bit for each category, and each cause of loss, of which the totals have any.
 using Kinds = std::bitset<EnergyTotals::Columns{}.size()>;
@@ -141,7 +142,7 @@ bool SpanMaker::ends_before(const EnergySpan& step) const {
   const bool is_early = ended_in_period_ < most_while_running;
   const bool is_long = open_.totals.observed_ms() >= shortest_while_running_ms;
   if (standstills_in(open_.totals) != standstills_in(step.totals)) return is_early || is_long;
-  return is_early && is_long && kinds_in(open_.totals) != kinds_in(step.totals);
+  return is_early && kinds_in(open_.totals) != kinds_in(step.totals);
 }
 
 }  // namespace tidal::gateway

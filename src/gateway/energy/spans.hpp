@@ -67,12 +67,13 @@ struct EnergySpan {
 struct SpanChanges {
   std::vector<EnergySpan> removed;
   std::vector<EnergySpan> added;
-  std::vector<EnergySpan> newly_covered;  // the parts of `added` that no held span had
+  std::vector<EnergySpan> newly_covered;  // the cycles of `added` that no held span had
 };
 
-// `held` are the spans of the same run that overlap or touch `given`, in order. Where two gateways
-// observed the same cycles, the one that had watched for longer counts, since only it may know what
-// had stopped the turbine. But a gateway keeps its own dates if the other's clock differs.
+// `held` are the spans of the same run that overlap or touch `given`, in order. They stay, since a
+// report may have shown them, and `given` adds only the cycles that they lack. It replaces only
+// folded spans, and those of a gateway that began to watch too late to know what had stopped the
+// turbine. A gateway keeps its own dates if the other's clock differs.
 SpanChanges overlay(std::span<const EnergySpan> held, const EnergySpan& given, bool is_own);
 
 // Joins those that follow each other within a day. They must be in order of turbine, run and cycle.
