@@ -183,6 +183,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [tests-changed-for-scale](tests-changed-for-scale.md): a second reading of each changed expectation, and which are weaker
 - [tests-changed-for-bugs](tests-changed-for-bugs.md): the same for the judges of drills, and the test of light loss
 - [tests-changed-for-format-14](tests-changed-for-format-14.md): the same for the tests that changed with format 14, of which two were made strict again
+- [tests-changed-for-direct-sockets](tests-changed-for-direct-sockets.md): the same for direct sockets, the shared host and the new stores
 - [evacuation](evacuation.md): three replicas through planned work, and what the simulator's tests found in the new cycle
 - [short-manual](short-manual.md): what left the manual, its links in the package, and one version for a package
 - [handover](handover.md): when a gateway's disk may go

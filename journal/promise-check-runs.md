@@ -788,6 +788,75 @@ None of these gave a wrong command or lost a saved order. The rig sends rows sin
 **Not tried:** real turbines in a group, [PROOF-2](bugs/proof-2.md) beyond reading its fix, a crash inside one unit, classes and thresholds in a map, a retype of a real turbine or under a library, unsynced writes lost on real disks,
 separate machines, the console, and more than 200 turbines.
 
+## Direct sockets, the shared host and the new stores, from seed 91001
+
+A tester who wrote none of it began at 6deda3e0, and then tried each change as it came. The machine's load average was 20 to 285 on 32 cores. The scripts were written for the occasion and are not kept.
+
+**The check was not repeated after the last fixes.** The last build that was tried is 53c84ea2. It lacks the fix of SEED-1, the later work on slow libraries, and the budgets for groups of one.
+Direct sockets were tried only before they were merged with the shared host, the recordings and the new stores.
+
+### The audit
+
+Each run had 35 or 40 s of faults. A group of 50 was the whole site, and groups of one had ten turbines.
+
+| Build | Seeds, and mixes | Result |
+|---|---|---|
+| 6deda3e0 | In a group of 50: 91001 clocks; 91002 networks; 91003 drift; 91004 torn; 91006 units, under the example library. With eight mock PLCs in one group: 91005 units | held |
+| 254a602c, with direct sockets | In a group of 50: 91101 service; 91103 redundant; 91105 all. In groups of one: 91104 planned; 91106 clocks | held |
+| | 91102 service, in groups of one | not judged, since the clients fell behind |
+| 53c84ea2, with the new stores | In a group of 50: 91301 torn; 91302 power; 91304 disks | held |
+| | 91303 torn, in groups of one | **S3 flagged**: false alarm 1, below |
+
+The campaign played 4,400 new seeds: 2,500 from 9100000001, 1,200 from 9100010001 and 700 from 9100020001, at those three builds. None failed.
+
+### The trials
+
+| Build and seed | Which | Result |
+|---|---|---|
+| 6deda3e0, 91011 | 49 runs of the trials of backups, spares, growth, keys and networks | held |
+| cdda0a03, 91200 | 87 of sites, networks, laws, outages, tools and watching | 81 held, and four lacked Prometheus. **E3 broke** ([WRACK-4](bugs/wrack-4.md)). **G11 broke**, because [its trial was out of date](tests-changed-for-direct-sockets.md#the-testers-own-change). Both fail at 6deda3e0 too |
+| 53c84ea2, 91400 | 57 of holds, wrong disks and orders | 55 held. **P3 was flagged** in one: false alarm 2. In another, the units were not whole within 30 s while the load average passed 200. They started from its disks afterwards, and it was not run again |
+
+1. S3: a gateway called a turbine commanded, though the plant's record had no command. That record ends five seconds before the run, as the starved supervisors were killed before they had written theirs.
+   A replica's record goes on for over four seconds more, with hashes that the turbine had confirmed.
+2. P3: the trial of random holds missed a parameter. It takes an answer that leaves the parameters out for one that has other values, and the row's data was already 0.3 s old. Started again on the same disks, the unit had the parameter, at the same revision.
+
+Neither judge was changed.
+
+### What broke
+
+About 1,900 random scenarios had groups of 1 to 50, and 1,100 of them had whole gateways.
+
+| What was seen | Now |
+|---|---|
+| With deputies, a keyed order applied twice after the gateways lost their disks ([WRACK-2](bugs/wrack-2.md)). | Fixed. The same steps hold on real processes |
+| A lock that was never saved held its turbine for an engineer ([WRACK-6](bugs/wrack-6.md)). | Open |
+| With syncs of 200 ms and 1,500 orders a second, a group of 50 refused 53 and took 370 ms to apply others. Groups of one refused none. | Fixed, with a test in `AFloodOfOrders` |
+| `errno` and the direction flag passed from one turbine's call of a library to the next turbine's. | Fixed before the shared host came |
+| A library that leaked at 20 turbines cost the other 30 cycles ([WRACK-5](bugs/wrack-5.md)). | Fixed in part |
+| `tidal check` reported wrong commands after one replica's call overran ([WRACK-3](bugs/wrack-3.md)). | Fixed |
+| Stops' recordings waited for minutes behind triggered ones. | They are now fetched first, which was not tried |
+
+### Two earlier leads
+
+- **The order that "applied twice" across a cold start** is a mistake of the oracle ([WRACK-1](bugs/wrack-1.md)). In each of the 28 flags that we checked, the cold start began from a revision before the order's. The one flag without a cold start was WRACK-2.
+- **Answers that wait for a slow sync** did not fall out of the replay window. We counted the frames that arrive behind it, in a group of 50 with 1,500 orders a second and syncs of 100 to 900 ms, and there were none. That was in the simulator, at 6deda3e0.
+
+### What held
+
+| What was tried | Result |
+|---|---|
+| With `[restart]`, one host dead and another paused for 2 s, four times, in groups of 1 and of 50 | Every turbine restarted three times, but for a locked one and a stopped one. None did after the fourth pause, or after a cold start |
+| Three mock PLCs in one group: a flapping sensor while each host lost its disk in turn, a trip while the unit had no majority, and a lock and unlock during a harmless stop | Three restarts and then a latch, whose count outlasted a cold start. The other two turbines never started |
+| Random, changed and replayed datagrams at one host, up to 300,000 a second, and at every machine, before and after new keys | Nothing latched, and no order changed. With a host dead, some runs missed cycles, both with lanes and without. The machine was too busy to compare them |
+| 26 kinds of misbehaviour in a library, at one of four simulated turbines. On real processes, a crash, a hang and two wild writes at 1 of 50, and crashes, hangs and a mix of 20 kinds at 20 of 50 | No other turbine's command changed. Only the mix cost the others cycles, five each |
+| Eight sites of 2826b930 were regrouped, with each machine killed three times in its first start, and most with a host that was behind. Old disks of a host, the plant and a gateway were then put back | Every limit, lock, stop, latch, key and export limit was kept |
+| Ten backups of both releases, with seven latched turbines, were restored into another site. Some had shelved alarms, a dead plant, or gateways that had missed the stops or lost their disks | All seven were switched off each time. A lock's holder had no name once both gateways had lost their disks |
+| 150 readers of a status of 400 turbines that stalled or reset their connections, while hosts, the plant and the gateway were paused | Each saved stop showed in the next status, and no old measurement was shown. The slowest stop took 0.17 s |
+| Recordings of two overlapping farm-wide stops, fetched while hosts lost their disks and gateways restarted, in groups of 1 and of 50 | Both gateways had the same 142,000 rows, whose outcomes and pitch demands equal the plant's log |
+
+**Not tried:** turbine types, shedding on real cores, ROSCO, the replay of a recording, traces, the console, OPC UA, separate machines, and more than 400 turbines.
+
 ## Still not checked
 
 - That T1 fails only on a real breach, beyond two runs; of T8, the turbine's page and the installation.

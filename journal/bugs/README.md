@@ -6,7 +6,7 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 
 54 are open. Of those, 11 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
-## Open: tried, and not fixed in full (41)
+## Open: tried, and not fixed in full (42)
 
 **Starting, moving and maintaining**
 - A machine that withholds CPU breaks P4 with no fault ([NOISE-3, LISTED-38](noise-3.md))
@@ -52,8 +52,9 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - A large group with many signals, or on a slow link, latches stops that the ride-through should cover ([SHOAL-2](shoal-2.md))
 - 400 turbines under ROSCO, which 3bddfc9d nearly carried, now stop without any fault ([TOLL-1](toll-1.md))
 - Five promises are weaker than in 793f886a, and are neither restored nor accepted ([WEAKER-1](weaker-1.md))
+- A library that leaks or is slow at many turbines costs the rest of their group cycles ([WRACK-5](wrack-5.md), no test yet)
 
-## Open: not reached (13)
+## Open: not reached (12)
 
 **Found since the audit**
 - After forced starts, a unit can stay blocked as `disks_disagree` ([LISTED-27](listed-27.md))
@@ -67,7 +68,6 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - After the upgrade from format 10, a program's token cannot remove its own lock ([STORED-10](stored-10.md))
 - The simulator's oracle flags an order that a power cut lost before it was saved ([WRACK-1](wrack-1.md))
 - The energy report can take back time that it has shown in a category ([WRACK-4](wrack-4.md))
-- A library that leaks or is slow at many turbines costs the rest of their group cycles ([WRACK-5](wrack-5.md), no test yet)
 - A lock that the hosts lose unsynced can hold its turbine, though no disk has gone back ([WRACK-6](wrack-6.md), no test yet)
 
 ## Fixed (941)

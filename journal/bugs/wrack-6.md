@@ -2,7 +2,7 @@
 
 **State:** open, not reached
 
-**Found by:** the oracle of whole gateways, in one of about 900 random scenarios. At 6deda3e0, two of eight seeds of that scenario showed it.
+**Found by:** the oracle of whole gateways, in one of about 1,100 random scenarios. At 6deda3e0, two of eight seeds of that scenario showed it.
 
 **Showed:** A lock was decided while every host's disk was slow. The hosts were killed 0.1 s later, for 0.6 s, and the lock was answered `unknown`. The unit cold-started without it, and took it again
 from the turbine three cycles later. Both gateways objected all the same, so the turbine waited for an engineer. P16 allows an objection only if a disk has gone back. The turbine stayed locked throughout.
