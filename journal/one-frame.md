@@ -68,7 +68,7 @@ The station then sends 450 frames in a cycle, and its last link's arrive after t
 | `ALinkLayer`'s packing and waits, `Differences`, `ABatch`, and `Lanes` in the planner | None, since nothing is packed. Both `Packing` tests now use groups, with the same limits |
 | `ALinkLayer.PacksNoMoreThanANarrowPathCarries…` | `AGatewaysFrames.ToALoneUnitStayShortInABurstOfOrders`. A larger group's frames ignore the MTU, as they did inside envelopes |
 | The fuzzer of envelopes | The fuzzer `outsider` |
-| `LanesOnOneCore.Shed…`, `AFullLane` | `HostsThatAreTooSmall`, on whole arrays. It allows the ride-through to serve all again, where the old test allowed two cycles |
+| `LanesOnOneCore.Shed…`, `AFullLane` | `HostsThatAreTooSmall`, on whole arrays. Two cycles after an overload, every replica must again step in every cycle |
 | `ALaneWithReplicasAway` | `SharedCores.LetPausedControllersCatchUpWithoutDelayingTheOthers` and `HostsThatAreTooSmall.StillBringBackALowGroupThatWasPaused` |
 | `Link.DoesNotPassOnAFloodOfOldFrames`, with one frame | The same limit for a thousand different frames, and no challenge for their replay |
 | `Garbage.ReachesEachOfAPortsDefences…` | The same counts at the node |

@@ -8,7 +8,7 @@ For the deleted tests of lanes and envelopes, it compared most pairs only by the
 | Test | What it no longer holds |
 |---|---|
 | `AGroupsStore.LosesOnlyTheStatesInADamagedBlock...` | It now saves each unit by itself, and so avoids the new case. A damaged block of a batch loses several units' last states on that disk, and no test damages such a block. [That is by design](block-log.md) |
-| `HostsThatAreTooSmall.ServeAllAgainOnceTheyHaveTheirCpuBack` | Its predecessor demanded full service within two cycles of an overload. It looks only from 0.7 s on |
+| `HostsThatAreTooSmall.ServeAllAgainWithinTwoCyclesOfAnOverload` | At first it looked only from 0.7 s on. It has since been made to demand full service within two cycles, as its predecessor did |
 | Both tests of `Packing` | Their limits are the same, but their arrays now have groups. Nothing holds a station's groups of one to few datagrams, since nothing packs them |
 | `AGatewaysFrames.ToALoneUnitStayShortInABurstOfOrders` | Its predecessor held every datagram to a narrow path. It holds only a gateway's |
 | The console's fixture | Between tests it restarts any turbine that has lost its controllers, with no evidence of a stall. A needless stop used to fail the next test, and is now only printed |

@@ -113,9 +113,37 @@ TEST(HostsThatAreTooSmall, ShedTheHighestTurbinesOfGroupsOfOne) {
   EXPECT_THAT(std::vector(commands.end() - 10, commands.end()), testing::Each(testing::Le(2)));
 }
 
-TEST(HostsThatAreTooSmall, ServeAllAgainOnceTheyHaveTheirCpuBack) {
+// The longest time without a record that `matches`, in the second after `from`.
+Duration longest_gap(const auto& records, TrueTime from, const auto& matches) {
+  std::vector<TrueTime> times{from, from + 1s};
+  for (const auto& each : records) {
+    if (each.at > from && each.at < from + 1s && matches(each)) times.push_back(each.at);
+  }
+  std::ranges::sort(times);
+  Duration longest{};
+  for (std::size_t nth = 1; nth < times.size(); ++nth)
+    longest = std::max(longest, times[nth] - times[nth - 1]);
+  return longest;
+}
+
+// The turbines that were shed have stopped, and need a few pairs more to be released.
+TEST(HostsThatAreTooSmall, ServeAllAgainWithinTwoCyclesOfAnOverload) {
+  constexpr Timing timing;
   const auto run = on_halved_cores(8, 5, 300);
-  EXPECT_THAT(last_commands(run), testing::Each(testing::Ge(99)));
+  ASSERT_GT(run.report.figures.safe_stops, 0);
+  const TrueTime served_from = run.report.run.judged_from.value() + 800ms + 2 * timing.cycle;
+  const TrueTime released_by = served_from + limits::cycles_to_release * timing.cycle;
+  const Duration on_time = timing.cycle + 2 * timing.slot;
+  const auto is_command = [](const CommandRecord& each) {
+    return each.verdict == Verdict::accepted && each.kind == CommandKind::control;
+  };
+  for (const UnitEvidence& unit : run.evidence.units) {
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      const auto is_own = [index](const Recorded<Stepped>& step) { return step.index == index; };
+      EXPECT_LE(longest_gap(unit.steps, served_from, is_own), on_time);
+    }
+    EXPECT_LE(longest_gap(unit.commands, released_by, is_command), on_time);
+  }
   EXPECT_TRUE(run.report.recovered()) << summarize(run);
 }
 
