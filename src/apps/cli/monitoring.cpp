@@ -215,7 +215,7 @@ void add_history_command(CLI::App& app) {
   auto* which =
       add_selection_option(*command, "--turbine", "TURBINES", flags->turbines,
                            "These, with their leader changes, missed cycles, setpoints and stops");
-  command->add_flag("--signals", flags->signals, "Show their declared signals instead")
+  command->add_flag("--declared", flags->signals, "Show their declared signals instead")
       ->needs(which);
   auto* last = add_quantity_option(*command, "--last", flags->last_s, {"s", 6, in_s(31 * 24h)},
                                    "How far back");
