@@ -52,6 +52,14 @@ The drills of SCALE-2, SCALE-3, LISTED-28 and LISTED-37 were not run.
 
 ## What went wrong
 
+**Roaming fed itself.** A stall of the whole machine made all 1,200 controllers late, so all roamed, which doubled their CPU time and kept them late. Five of the test suite's drills of 400 turbines failed so, while smaller ones
+never showed it. Now only about a seventh may roam at once (`RoamingPermit`), and the supervisor rescues at most 125 a second. These are 400 turbines on an idle machine, with all hosts paused for 15 ms eight times:
+
+| | Controllers' cores | Missed cycles | Worst gap | Stops |
+|---|---|---|---|---|
+| all may roam | 18.13 | 10,521 | 261 | 250 |
+| **a seventh may** | 9.07 | 4,090 | 2 | 0 |
+
 A controller that spun was at first only lowered, so the kernel killed it after 25 cycles, and the supervisor could not blame the unit that was running. It now becomes an ordinary thread, as under the guardian.
 
 ## Not done

@@ -82,6 +82,10 @@ void CycleThread::place(int priority, bool roams) {
   raise_to_real_time(priority);
 }
 
+bool CycleThread::is_rescued() const {
+  return is_real_time_ && !placement.roams && ::sched_getcpu() != home_;
+}
+
 void CycleThread::finish_wake() {
   if (std::exchange(placement.is_held, false)) pin_to(all_cores_);
   if (wakes_to_forgive_ > 0) --wakes_to_forgive_;

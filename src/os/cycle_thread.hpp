@@ -29,6 +29,9 @@ class CycleThread {
   // Makes a system call only if something changes. Priority zero is that of an ordinary thread.
   void place(int priority, bool roams);
 
+  // Whether someone else has taken it off its home core since it was last placed there.
+  [[nodiscard]] bool is_rescued() const;
+
   // Call before each sleep.
   void finish_wake();
 

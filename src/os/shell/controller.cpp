@@ -18,6 +18,7 @@
 #include "os/shell/held_frames.hpp"
 #include "os/shell/lateness_meter.hpp"
 #include "os/shell/programs.hpp"
+#include "os/shell/roaming_permit.hpp"
 #include "os/shell/save_thread.hpp"
 #include "os/shell/shell.hpp"
 #include "os/system.hpp"
@@ -28,7 +29,6 @@ extern "C" const char edata;  // the linker puts it amid the program's global va
 namespace tidal::os {
 namespace {
 
-using SharedPressure = HostPressure<std::atomic<LocalTime>>;
 using Libraries = std::map<TurbineId, law::LibraryKeeper>;
 
 // A call that is late holds up no other controller, so its budget can leave much slack.
@@ -92,6 +92,13 @@ class StatusWatch final : public UnitWatch {
   const NodeShell& shell_;
 };
 
+// What all the controllers of a supervisor share, in one page.
+struct SharedPressure {
+  HostPressure<std::atomic<LocalTime>> of_host;
+  alignas(64) RoamingPermits permits;
+};
+static_assert(sizeof(SharedPressure) <= sizeof(ControllerStatus));
+
 // What the process keeps when it replaces its controller.
 struct ProcessParts {
   ProcessParts(const ControllerArgs& args, const ChildContext& context)
@@ -126,6 +133,7 @@ class HostedController {
         lab_(context.lab()),
         status_(process.status),
         pressure_(process.pressure),
+        permit_(process.pressure.permits, args.cores.size()),
         port_(process.port),
         lock_(lock_folder_if_there(args.data_folder)),
         shell_(args.node, process.records, context),
@@ -153,18 +161,19 @@ class HostedController {
     const WorkingSet pages = working_set();
     while (!termination_requested()) {
       const ControllerPace::Rest rest = pace_.plan_rest(machine_now(), port_.is_flooded());
+      // It can be rescued from here on, also if it goes home to a core that has stopped.
+      status_.sleeps_until.store(true_time(rest.until), std::memory_order_relaxed);
       thread.finish_wake();
       place(thread);
       const std::byte* next_record = shell_.next_record();
-      status_.sleeps_until.store(true_time(rest.until), std::memory_order_relaxed);
       sleep_through(rest, pages);
-      status_.sleeps_until.store({}, std::memory_order_relaxed);
       __builtin_prefetch(next_record);
       for (const Region region : sealed_) prefetch_lines(region);
       const TrueTime began = true_now();
       pace_.note_rest_ended(rest.until, machine_time(began));
-      if (!is_joining_) pressure_.note_start(rest.until, machine_time(began), timing_);
+      if (!is_joining_) pressure_.of_host.note_start(rest.until, machine_time(began), timing_);
       place(thread);
+      status_.sleeps_until.store({}, std::memory_order_relaxed);
       if (memory_checksum(sealed_) != checksum_at_sleep_) {
         controller_.for_each_unit([this](NodeId id) {
           shell_.record_of(id, true_now(), Event{{}, EventKind::corrupt, id.index});
@@ -187,14 +196,16 @@ class HostedController {
 
   // Until most replicas have caught up, the controller runs at a lower priority: its first wakes
   // take page faults and step many entries, and must not delay the controllers that are serving.
-  void place(CycleThread& thread) const {
+  void place(CycleThread& thread) {
     const CpuGrant grant = status_.grant.load(std::memory_order_relaxed);
     const LocalTime now = machine_now();
-    int priority =
-        grant.priority == 0 || pressure_.is_short(now) ? grant.priority : controller_priority;
+    int priority = grant.priority == 0 || pressure_.of_host.is_short(now) ? grant.priority
+                                                                          : controller_priority;
     priority = std::min(priority,
                         is_joining_ || pace_.is_behind() ? joiner_priority : controller_priority);
-    thread.place(priority, grant.must_roam != 0 || pace_.is_late(now));
+    const bool is_late = pace_.is_late(now);
+    if (is_late && thread.is_rescued()) permit_.note_rescue(now);
+    thread.place(priority, grant.must_roam != 0 || (is_late && permit_.holds(now)));
   }
 
   // The answers that waited for a save leave as soon as it ends, and need no wake of the replicas.
@@ -349,6 +360,7 @@ class HostedController {
   const LabMemory* lab_;
   ControllerStatus& status_;
   SharedPressure& pressure_;
+  RoamingPermit permit_;
   Port& port_;
   HeldFrames held_;
   Semaphore save_finished_;

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <utility>
 
@@ -12,8 +13,11 @@ namespace {
 
 constexpr int looks_between_tries = 20;
 
-// About one core's. If more have overslept, the whole machine is short, and moves only add work.
-constexpr int most_moves_in_a_look = 64;
+constexpr int most_tries_in_a_look = 64;
+
+// Two or three cores' controllers, in each second. If more oversleep, the whole machine is short,
+// and moves only add work.
+constexpr Duration move_period = 8ms;
 
 }  // namespace
 
@@ -41,25 +45,27 @@ void CoreRescue::run(const std::stop_token& stop) {
 
 void CoreRescue::look(TrueTime now) {
   const std::scoped_lock lock{mutex_};
-  int moves = 0;
+  int tries = 0;
   for (Sleeper& each : sleepers_) {
     const TrueTime due = each.status->sleeps_until.load(std::memory_order_relaxed);
     if (std::exchange(each.due, due) != due || due > now) each.looks_since_due = 0;
-    if (due > now || due == TrueTime{} || moves == most_moves_in_a_look) continue;
+    if (due > now || due == TrueTime{} || tries == most_tries_in_a_look) continue;
     const pid_t process = *each.process;
     if (each.looks_since_due++ % looks_between_tries != 1 || process == 0) continue;
-    move(process);
-    ++moves;
+    ++tries;
+    const TrueTime paid = std::max(paid_until_, now - 1s) + move_period;
+    if (paid <= now && move(process)) paid_until_ = paid;
   }
 }
 
-void CoreRescue::move(pid_t process) const {
+bool CoreRescue::move(pid_t process) const {
   const ProcessActivity activity = activity_of(process);
-  if (activity.is_stopped || os::priority_of(process) == 0) return;
+  if (activity.is_stopped || os::priority_of(process) == 0) return false;
   std::vector<os::Core> others = roaming_cores_;
   std::erase(others, activity.core);
   os::pin_to(others, process);
   ::tgkill(process, process, os::wake_signal);
+  return true;
 }
 
 }  // namespace tidal

@@ -36,12 +36,13 @@ class CoreRescue {
 
   void run(const std::stop_token& stop);
   void look(TrueTime now);
-  void move(pid_t process) const;
+  [[nodiscard]] bool move(pid_t process) const;
 
   os::Core own_core_;
   std::vector<os::Core> roaming_cores_;
   Duration period_;
-  std::mutex mutex_;  // guards `sleepers_`
+  TrueTime paid_until_;  // for the moves so far
+  std::mutex mutex_;     // guards `sleepers_`
   std::vector<Sleeper> sleepers_;
   std::jthread thread_;  // only on a machine that has controllers
 };
