@@ -45,7 +45,8 @@ A rule for each controller by itself would shed different groups on different ho
 | … and no part of a long backlog inside a sample | none; 1 | |
 | **… and odd and even turbines take turns** | none; none, with six seeds | A turbine that is being served sends about five entries of backlog in a cycle |
 
-Taking turns made a turbine with 64 inputs too slow to catch up, and cost 29 cycles when another host then died. So a turbine whose budget exceeds one backlog row takes no turns.
+Taking turns made a turbine with 64 inputs too slow to catch up, and cost 29 cycles when another host then died. And a budget of bytes kept a replica of a turbine with 1,000 orders a second from
+rejoining for 2.2 s (seed 1233), since entries with orders are up to ten times as long. So the budget is always good for five entries a cycle, and backlogs of few entries take no turns.
 
 So a group of one keeps its own layout, and "one layout, one code" is a miss. A lone unit repairs a lost sample inside its next one, and copies at the first loss.
 A large group does neither, and the first row suggests that it recovers more slowly from heavy loss.

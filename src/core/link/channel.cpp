@@ -23,6 +23,10 @@ constexpr std::uint64_t most_rush_frames = 160;  // that fits a controller's soc
 // and that must not be the first to meet a path that drops long datagrams.
 constexpr std::size_t short_payload_bytes = 548 - header_and_tag_bytes;
 
+// Entries that hold orders are up to ten times as long. A lone unit's replica must still gain on
+// its log, so its budget is always good for this many.
+constexpr std::size_t least_entries_per_cycle = 5;
+
 constexpr std::int64_t cycles_to_remember_loss = 3000;
 
 constexpr RowClass after(RowClass row_class) {
@@ -193,26 +197,31 @@ std::optional<FilledFrame> Channel::fill(RowClass first, RowClass last, const Se
 
 // Returns whether the frame has room left.
 bool Channel::pack(RowList& list, Packing& packing, const Sending& sending) {
+  bool has_refused = false;  // a backlog, without which the later ones are of no use
   for (; !list.empty(); sending.queue.pop(list)) {
     const QueuedRow& row = sending.queue.front(list);
     const bool is_rationed =
         !is_shared_ && has_budget() && row.traits.row_class == RowClass::transfer;
-    if (is_rationed && !allows_lone_backlog(row.traits, sending)) continue;
+    has_refused = is_rationed && (has_refused || !allows_lone_backlog(row.traits, sending));
+    if (has_refused) continue;
     if (!may_leave(row, sending)) continue;
     if (!packing.add(sending.queue.image_of(row), row.traits)) return false;
-    if (is_rationed) credit_.spend(row.size, row.traits.row_class);
+    if (is_rationed) {
+      const std::size_t most = row.traits.items * credit_.budget().bytes / least_entries_per_cycle;
+      credit_.spend(std::min<std::size_t>(row.size, most), row.traits.row_class);
+    }
   }
   return true;
 }
 
 // The turbines of a station fall behind together, so odd and even ones take turns if a backlog
-// exceeds a cycle's budget. One that gets no commands need not wait, and may draw on the reserve.
+// holds two cycles' worth. One that gets no commands need not wait, and may draw on the reserve.
 bool Channel::allows_lone_backlog(const RowTraits& row, const Sending& sending) {
   const bool may_rush = row.is_urgent && room(sending.now) != LinkRoom::congested;
   while (may_rush && !credit_.allows(row.row_class) && credit_.draw_on_reserve()) continue;
   const bool has_turn =
       (sending.stamp.time.time_since_epoch() / cycle_ + sending.peer.group.first) % 2 == 0;
-  const bool needs_turn = !row.is_urgent && credit_.budget().bytes < limits::bulk_bytes;
+  const bool needs_turn = !row.is_urgent && row.items >= 2 * least_entries_per_cycle;
   if ((has_turn || !needs_turn) && credit_.allows(row.row_class)) return true;
   ++sending.counts.over_budget;
   return false;

@@ -26,25 +26,25 @@ RowClass class_of(const Message& message) {
 
 // The first entries may be from before the trouble that the replica has missed, so the last is the
 // most like the others.
-std::uint16_t period_of(const Message& message) {
+void measure_items(const Message& message, RowTraits& traits) {
   const auto* backlog = std::get_if<Backlog>(&message);
-  if (backlog == nullptr) return 0;
+  if (backlog == nullptr) return;
   Decoder decoder{backlog->extract.entries.bytes(), first_format};
   LogEntry entry;
-  std::size_t entry_bytes = 0;
-  for (std::size_t left = decoder.rest().size(); left > 0 && decoder.get(entry);)
-    entry_bytes = std::exchange(left, decoder.rest().size()) - decoder.rest().size();
-  return static_cast<std::uint16_t>(entry_bytes);
+  for (std::size_t left = decoder.rest().size(); left > 0 && decoder.get(entry); ++traits.items)
+    traits.period_bytes = static_cast<std::uint16_t>(std::exchange(left, decoder.rest().size()) -
+                                                     decoder.rest().size());
 }
 
 }  // namespace
 
 RowTraits traits_of(const Message& message) {
   const auto* vote = std::get_if<Vote>(&message);
-  return {.row_class = class_of(message),
-          .is_command = vote != nullptr && vote->ballot,
-          .is_for_time = is_any_of<TimeOnly>(message),
-          .period_bytes = period_of(message)};
+  RowTraits traits{.row_class = class_of(message),
+                   .is_command = vote != nullptr && vote->ballot,
+                   .is_for_time = is_any_of<TimeOnly>(message)};
+  measure_items(message, traits);
+  return traits;
 }
 
 }  // namespace tidal

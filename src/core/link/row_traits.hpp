@@ -29,6 +29,7 @@ struct RowTraits {
   bool is_urgent = false;  // see Posting
   bool needs_synchronized_clock = false;
   std::uint16_t period_bytes = 0;  // if the row is a list of similar items, the size of one
+  std::uint8_t items = 0;          // and how many it has
 
   void add(const RowTraits& row) {
     row_class = std::min(row_class, row.row_class);
