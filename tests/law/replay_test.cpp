@@ -10,7 +10,7 @@
 namespace tidal::lab {
 namespace {
 
-using std::operator""sv;
+using namespace std::string_view_literals;
 using testing::HasSubstr;
 
 ReplayedLaw shipped() {

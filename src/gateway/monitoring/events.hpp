@@ -73,7 +73,7 @@ nlohmann::ordered_json whole_recording(const nlohmann::ordered_json& stop);
 std::string recording_csv(const nlohmann::ordered_json& cycles);
 
 // All that is to be recorded of one snapshot.
-struct HistoryBatch {
+struct HistoryBatch {  // NOLINT(bugprone-exception-escape): moving a flat_map copies nothing
   ClockReadings clocks;
   std::vector<Readings> readings;  // the array's, and then each turbine's
   std::vector<TurbineEvent> events;
