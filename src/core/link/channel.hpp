@@ -63,7 +63,10 @@ class Channel {
     return peer.group.size > 1 && !peer.sends_rows_singly;
   }
 
-  [[nodiscard]] bool has_budget() const { return is_shared_ || credit_.budget() != LinkBudget{}; }
+  // The checksum asks this too, of memory in which a bit may have flipped.
+  [[nodiscard]] __attribute__((no_sanitize("bool"))) bool has_budget() const {
+    return is_shared_ || credit_.budget() != LinkBudget{};
+  }
 
   // ---- What the peer's frames tell ----
 
