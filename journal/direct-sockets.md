@@ -31,7 +31,7 @@ Later, three runs in turn gave these:
 The runs gain a tenth by themselves, since the kernel's network code is then in the cache. The three changes of the second row together took the ratio from 1.26 to 1.08, and were not measured apart.
 
 **A core that stops altogether** looks idle to the kernel, and a controller that is pinned there never runs, so it cannot leave. Hypervisors do that for half a second. So a small part of the
-guardian stays: `CoreRescue` looks twice a cycle for controllers that have overslept, and takes their core from their mask. It misses one that is in a wake ([ROAM-1](bugs/roam-1.md)).
+guardian stays: `CoreRescue` looks five times a cycle for controllers that have overslept, and takes their core from their mask. It misses one that is in a wake ([ROAM-1](bugs/roam-1.md)).
 
 ## Shedding
 
@@ -59,6 +59,10 @@ never showed it. Now only about a seventh may roam at once (`RoamingPermit`), an
 |---|---|---|---|---|
 | all may roam | 18.13 | 10,521 | 261 | 250 |
 | **a seventh may** | 9.07 | 4,090 | 2 | 0 |
+| … with the faster rescue below, and 1 s of steal time | 10.67 | 4,396 | 2 | 9, none needless |
+
+**The rescue was too slow.** Looking twice a cycle, it freed a controller after 5 to 10 ms, which cost that cycle. `Drills.TheLastTwoReplicasMigrateFromAStolenCore` then failed 5 runs of 11. Looking five times a cycle,
+it failed 2 of 8, since a first move that was refused or did not help was tried again only after 100 ms. Tries now come after 1, 2, 4 and 8 looks, and so on, and half of the moves are kept for the later tries. It then passed 12 of 12, ten with no cycle missed.
 
 A controller that spun was at first only lowered, so the kernel killed it after 25 cycles, and the supervisor could not blame the unit that was running. It now becomes an ordinary thread, as under the guardian.
 

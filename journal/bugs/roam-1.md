@@ -4,7 +4,7 @@
 
 **Found by:** `scenarios/slow-core.toml` with 60 turbines and `steal_percent = 100`.
 
-**Showed:** While each unit lacked a replica, four turbines stopped and were released, after gaps of 5 to 11 cycles. That breaks P4. With 90% stolen, no gap was over one cycle.
+**Showed:** While each unit lacked a replica, four turbines stopped and were released, after gaps of 5 to 11 cycles. That breaks P4. That was before the rescue was made faster. With 90% stolen, no gap was over one cycle.
 
 **Cause:** A punctual controller is pinned to its home core, and `CoreRescue` moves only those that have overslept (src/site/supervisor/core_rescue.cpp).
 

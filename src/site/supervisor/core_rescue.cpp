@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <bit>
 #include <csignal>
 #include <utility>
 
@@ -11,7 +12,10 @@
 namespace tidal {
 namespace {
 
-constexpr int looks_between_tries = 20;
+// A first move may not help, so the tries come soon after each other, and then ever more rarely.
+bool is_time_to_try(int looks) {
+  return looks > 0 && (std::has_single_bit(static_cast<unsigned>(looks)) || looks % 50 == 0);
+}
 
 constexpr int most_tries_in_a_look = 64;
 
@@ -22,7 +26,7 @@ constexpr Duration move_period = 8ms;
 }  // namespace
 
 CoreRescue::CoreRescue(os::Core own_core, std::vector<os::Core> roaming_cores, Duration cycle)
-    : own_core_(own_core), roaming_cores_(std::move(roaming_cores)), period_(cycle / 2) {}
+    : own_core_(own_core), roaming_cores_(std::move(roaming_cores)), period_(cycle / 5) {}
 
 void CoreRescue::watch(const os::ControllerStatus& status, const std::atomic<pid_t>& process) {
   const std::scoped_lock lock{mutex_};
@@ -51,16 +55,21 @@ void CoreRescue::look(TrueTime now) {
     if (std::exchange(each.due, due) != due || due > now) each.looks_since_due = 0;
     if (due > now || due == TrueTime{} || tries == most_tries_in_a_look) continue;
     const pid_t process = *each.process;
-    if (each.looks_since_due++ % looks_between_tries != 1 || process == 0) continue;
+    const int looks = each.looks_since_due++;
+    if (!is_time_to_try(looks) || process == 0) continue;
     ++tries;
-    const TrueTime paid = std::max(paid_until_, now - 1s) + move_period;
-    if (paid <= now && move(process)) paid_until_ = paid;
+    const TrueTime paid = std::max(paid_until_, now - 2s) + move_period;
+    // Half of the moves are kept for those that have overslept for longer than jitter explains.
+    const Duration kept = looks < 3 ? 1s : 0s;
+    if (paid + kept <= now && move(process)) paid_until_ = paid;
   }
 }
 
 bool CoreRescue::move(pid_t process) const {
+  // One that is joining, behind or shed is meant to wait for the others.
+  if (os::priority_of(process) < os::lowest_controller_priority) return false;
   const ProcessActivity activity = activity_of(process);
-  if (activity.is_stopped || os::priority_of(process) == 0) return false;
+  if (activity.is_stopped) return false;
   std::vector<os::Core> others = roaming_cores_;
   std::erase(others, activity.core);
   os::pin_to(others, process);

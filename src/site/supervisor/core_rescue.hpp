@@ -2,9 +2,9 @@
 // kernel cannot tell such a core from an idle one, and a controller's timer stays there. Nor can
 // the controller leave by itself, as it does from a core that is only slow (os/cycle_thread.hpp).
 //
-// Twice a cycle this looks for controllers that have overslept since its last look. It takes their
-// core from those that they may use, and wakes them. They go home once they have been punctual for
-// a while. One that was running as its core stopped cannot be moved.
+// Five times a cycle it looks for controllers that have overslept since its last look. It takes
+// their core from those that they may use, and wakes them. They go home once they have been
+// punctual for a while. One that was running as its core stopped cannot be moved.
 #pragma once
 
 #include <mutex>
