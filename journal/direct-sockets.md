@@ -30,6 +30,9 @@ Later, three runs in turn gave these:
 
 The runs gain a tenth by themselves, since the kernel's network code is then in the cache. The three changes of the second row together took the ratio from 1.26 to 1.08, and were not measured apart.
 
+That gain holds only while few controllers are late. With the final code, and 1.7 to 2.7 s of steal time in each run of 4 s, `calm` took 10.19 and 10.77 cores around a run of 2826b930 that took 9.21. That is 1.11 and 1.17 times,
+and **misses the target of 1.1**. Those runs also missed 178 and 131 single cycles, 105 and 24 of them with the plant late, where 2826b930 missed none.
+
 **A core that stops altogether** looks idle to the kernel, and a controller that is pinned there never runs, so it cannot leave. Hypervisors do that for half a second. So a small part of the
 guardian stays: `CoreRescue` looks five times a cycle for controllers that have overslept, and takes their core from their mask. It misses one that is in a wake ([ROAM-1](bugs/roam-1.md)).
 
