@@ -134,6 +134,8 @@ injected fault, usually of `scenarios/calm.toml`.
 - [two-networks](two-networks.md): the gateways' link, one alarm, and faults that excuse nothing
 - [placement-and-packing](placement-and-packing.md): spread or grouped units, and what stations gain
 - [benchmark](benchmark.md): the machine's floor, and etcd
+- [figures-of-format-14](figures-of-format-14.md): every run behind the published figures
+- [earlier-figures](earlier-figures.md): the tables that those replaced
 - [witness](witness.md): why gateways no longer restore locks
 - [format-13](format-13.md): what the fixes needed from a new format
 - [answers-from-later-reports](answers-from-later-reports.md): why a gateway waits before it says that there is nothing to do

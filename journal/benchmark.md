@@ -411,7 +411,7 @@ On one busy VM, a dead server had cost a later build 14 times the cycles that it
 | Gateway cores | 1.6 to 1.8 | 0.8 to 0.9 |
 
 So there was none with a server dead. **We did not compare them as it returns.** There the earlier build had missed nothing in three
-runs on another VM, and `3af5e1e7` [broke P4 and P7 in two of three](../docs/performance.md#larger-arrays-and-shorter-cycles), with seeds 8201 and 8203.
+runs on another VM, and `3af5e1e7` [broke P4 and P7 in two of three](earlier-figures.md#larger-arrays-and-shorter-cycles), with seeds 8201 and 8203.
 Nor have we traced a skew of 66 to 69 µs in four of its twelve drills of 400 turbines without faults.
 
 `make bench` itself had decayed while we ran drills by hand. It crashed after its first part, ran the scenarios for 1,000 turbines

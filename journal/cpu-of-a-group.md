@@ -45,7 +45,7 @@ The gateways also fell behind at these sizes, on five cores, and answered few or
 
 ## On a quiet machine
 
-These are all the runs behind [the published figures](../docs/performance.md#groups), which give the commands. The two builds took turns on a 32-core AMD EPYC VM that ran
+These are all the runs behind [the figures that we first published](earlier-figures.md#groups), which give the commands. The two builds took turns on a 32-core AMD EPYC VM that ran
 nothing else. The release ran the same files without `turbines_per_controller`, and reports no peaks.
 
 | Drill | Build | Seed | Cores: controllers, plant, gateways | Bytes, datagrams | Their peaks | Unserved per million, longest gap | Stops, latched | Rejoin, p99, ms | In effect, p99, ms | Setpoints saved | Withheld, s | Broken |

@@ -2,9 +2,9 @@
 
 **State:** open, tried
 
-**Found by:** a review of the project's own record ([separate-servers](../separate-servers.md)). It rests on that record, and has not been reproduced since.
+**Found by:** a review of the project's own record ([separate-servers](../separate-servers.md)).
 
-**Showed:** That was seen with 400 turbines on a busy VM, 1,000 on three servers, and 2,000 on one. It breaks G2 and P21.
+**Showed:** That was seen with 400 turbines on a busy VM, 1,000 on three servers, and 2,000 on one. In groups of 50, 4,000 on one quiet VM did not start in [six drills of nine](../figures-of-format-14.md#what-they-show), perhaps for another cause. It breaks G2 and P21.
 
 **Cause:** Scattered clocks multiply the datagrams, which keeps the clocks scattered (src/core/clock/array_clock.cpp).
 

@@ -2,7 +2,7 @@
 
 **State:** open, tried
 
-**Found by:** [drills](../../docs/performance.md#rosco).
+**Found by:** [drills](../earlier-figures.md#rosco).
 
 **Showed:** In three drills with faults, 20, 56 and 0 cycles per million went unserved, with 3, 5 and 0 stops. None latched, and the third run held every promise. With 200 turbines no cycle was missed.
 
