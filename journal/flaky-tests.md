@@ -61,3 +61,15 @@ A failed `make test` now ends with a few lines from each failed test (`scripts/l
 
 **`GatewaysHandOverWhatTheyWitnessed`** failed 2 runs of 14: a gateway refused to give up its disk. By the files' times, the power had been cut while a unit was saving, 0.2 s after a new
 gateway had started, so that only one gateway knew of that save. The refusal is then right. That is inferred, and was not traced. The trial now waits a second before the cut, and held in 12 runs of 12.
+
+## Two of the console's suites, and a library that was not slow enough
+
+`console.operating` and `console.maintenance` once failed together in CI, and then passed 15 runs each under load. The first failed 16 cases of 17 in the wait for a healthy array. Pausing
+the controllers for 0.7 s leaves the array in that state, since a latched turbine counts as not commanded. A disk that was frozen for 7 s does not. So a stall of the machine is the likely cause, and **it is not proven**.
+The fixture now prints the array's state when that wait fails, and restarts a turbine that has lost control between cases. A stall in the middle of a case can still fail it.
+
+`SharedHost.InRealTimeLetsASlowTurbine…` failed in a fifth of its runs. Its library's call took under a millisecond, and a host that has met no slow call looks only once in each, so the call often
+ended unseen. The call is now nine times as long, and the test demands the same. It then passed 96 runs of 96.
+
+Once a lone unit's budget was raised to five entries a cycle, `CarriesGroupsOfOneWhileAHostCatchesUp` passed without any budget. It fails, with the budget, if the calm traffic is 28% of the link's
+rate in place of 23%. So PRESS-2 is fixed only narrowly for groups of one. A new test holds the budget itself, by a peak of 6,236 bytes a turbine-cycle against 7,943.

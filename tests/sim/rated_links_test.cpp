@@ -96,6 +96,13 @@ TEST(AStationsLink, CarriesGroupsOfOneWhileAHostCatchesUp) {
   expect_every_cycle_served(host_catching_up(1));
 }
 
+TEST(AStationsLink, KeepsTheBacklogsOfGroupsOfOneToABudget) {
+  const auto run =
+      play(station_with(R"({at_s = 0.5, do = "cut", target = "host:0", for_ms = 2000})", 4, {}, 1));
+  EXPECT_TRUE(run.report.recovered()) << summarize(run);
+  EXPECT_LE(run.report.figures.peak_bytes_per_turbine_cycle, 7000);  // 7,900 with no budget
+}
+
 TEST(AStationsLink, ThatIsHalfUsedTakesARestartAfterAnOutage) {
   for (const char* target : {"plant", "host:0"}) {
     const auto run =

@@ -217,7 +217,7 @@ static void at_each_call(float* records) {
   }
   if (is("fills_a_ring") && calls % 6 == 0) table[calls / 6 % atoi(path)] = 1;
   for (int index = 0; is("plods") && index < 200000; ++index) table[0] = table[0] * 3 + 1;
-  for (int index = 0; is("always_dawdles_long") && index < 1000000; ++index) table[0] *= 3;
+  for (int index = 0; is("always_dawdles_long") && index < 9000000; ++index) table[0] *= 3;
   for (int index = is("keeps_words") ? atoi(path) : 0; index-- > 0;)
     table[index] = table[index] * 3 + (uint64_t)(index + speed_rad_s);
   if (is("leaks")) kept[0] = malloc(100000);
