@@ -87,3 +87,41 @@ These are of `tidal-gateway-bench`, with 4,000 turbines for 12 s. No order went 
 - **2,000 under ROSCO fail with a punctual plant.** It was never late. Controllers took 15 cores, where 1,000 turbines take 7 to 8, so we suspect a lack of CPU. The checker put about 5,800 gaps of each run down to the machine's stalls.
 - **Groups of one cost what the release did:** 1.01, 0.92 and 1.06 times its cores in the three rounds. They send 7% more bytes, and take 38% more memory.
 - **ROSCO takes 2.6 to 2.8 times the shipped law's CPU** in groups of 50. Its calm drill takes 9.6 cores, and the plan assumes 10.2 before it doubles that.
+
+## A quarter of the hour
+
+    sudo bench/hour.py --seconds 780 --no-check
+
+The target is an hour with 1,000 turbines under ROSCO, at most 10 cycles per million unserved, no stop, and level memory. We ran 13 minutes of it three times, with `5e4993db`.
+**All three runs failed.** They had another 32-core AMD EPYC VM, which ran nothing else, but whose own host withheld far more CPU than in any drill above.
+The records were not replayed, so these runs say nothing about wrong commands.
+
+| Run | Withheld, s | Result |
+|---|---|---|
+| 1 | 550, or 2% | 16,749 unserved per million, and 80,251 stops that were released. `latched_stops`, which adds the operator's restart orders to the turbines that end stopped, was 33. All 3,000 replicas ended whole. |
+| 2 | 2,532, or 9% | 435,633 cycles were missed in the first 59 s, before any fault. From 81 s on the script got no usable count. At the end the gateway gave no summary in 15 s, so there is no result. |
+| 3 | 144, or 13% | The first start was not whole within the script's 15 s. |
+
+In the first run, a host was dead from 195 to 585 s. Of 38,921 orders, 35,270 were saved, 70 refused, 3,578 unknown and 3 unanswered.
+
+| Seconds | Cycles missed |
+|---|---|
+| 0 to 78 | 0 |
+| 78 to 137 | 38,903 |
+| 137 to 215, with the death | 0 |
+| 215 to 332 | 416,097 |
+| 332 to 410 | 0 |
+| 410 to 585 | 630,834 |
+| 585 to 683, after the return | 220,664 |
+| 683 to 780 | 0 |
+
+| | Host 1 | Host 2 | Each gateway | Plant |
+|---|---|---|---|---|
+| Cores | 3.98 | 3.84 | 0.54 | 1.68 |
+| MiB, at about 430 s and 720 s | 260; 310 | 244; 308 | 104; 144 | 560; 927 |
+
+- **We suspect the withheld CPU, and have not shown it.** The misses came in bursts, the first with no fault, and the runs grew worse as more was withheld. But we did not record when it was withheld.
+  This build also has fixes that the drills above lack, and its machines have links of a limited rate.
+- **Memory was not level.** It grew by 19 to 66%. We do not know whether the stops caused that, or whether a calm run grows too.
+- **The script can print a false zero.** It printed 0 missed cycles for a while in the first run, and from 81 s on in the second. It takes a reading that lacks the turbines' counters, or has lower ones, for no misses.
+  Its last reading works the same way, so trust a result of 0 only if every earlier line says 0 and the records were replayed. That is not mended.
