@@ -8,6 +8,7 @@ order was not saved, memory grew, or `tidal check` found fault. Needs root, and 
 import argparse
 import json
 import os
+import re
 import shutil
 import statistics
 import subprocess
@@ -44,15 +45,25 @@ class DividedSite(bridged_site.BridgedSite):  # type: ignore[misc]
         return cores[6 * eighth : 7 * eighth] if role == "plant" else cores[7 * eighth :]
 
 
-def counters(site: DividedSite) -> Counter[str]:
-    """Each of the turbines' metrics, summed over the farm."""
-    totals: Counter[str] = Counter()
-    url, token = site.access["gateways"][0], site.access["token"]
-    for line in client.write_call(url, token, "/metrics")()["text"].splitlines():
-        if line.startswith("tidal_turbine_"):
-            name, value = line.partition("{")[0], line.rpartition(" ")[2]
-            totals[name.removeprefix("tidal_turbine_")] += round(float(value))
-    return totals
+class FarmCounters:
+    """A gateway leaves out a turbine that it does not hear, so each keeps its highest reading."""
+
+    def __init__(self, site: DividedSite) -> None:
+        self._site = site
+        self._highest: Counter[str] = Counter()
+
+    def read(self) -> Counter[str]:
+        """Each of the turbines' counters, summed over the farm."""
+        url, token = self._site.access["gateways"][0], self._site.access["token"]
+        text = client.write_call(url, token, "/metrics")()["text"] or ""
+        for series, count in re.findall(r"(?m)^tidal_turbine_(\w+_total\{.*\}) (\S+)$", text):
+            self._highest[series] = max(self._highest[series], round(float(count)))
+        totals: Counter[str] = Counter()
+        for series, count in self._highest.items():
+            totals[series.partition("{")[0]] += count
+        if "missed_cycles_total" not in totals:
+            raise RuntimeError("the gateway's metrics count no missed cycles")
+        return totals
 
 
 def family_of(process: int) -> list[int]:
@@ -98,7 +109,8 @@ def run(site: DividedSite, flags: argparse.Namespace) -> dict[str, Any]:
     reader = commission(site, flags.mbit_s)
     cores = site.cores_for("operators")
     operators = load.SteadyOperators(site, flags.setpoints_per_s, cores=cores)
-    before, first_cycle = counters(site), reader.get("/summary")["cycle"]
+    counters = FarmCounters(site)
+    before, first_cycle = counters.read(), reader.get("/summary")["cycle"]
     began, withheld_s, samples = time.monotonic(), usage.withheld_s(), []
     for number in range(SAMPLES):
         samples.append(sample(site))
@@ -107,9 +119,9 @@ def run(site: DividedSite, flags: argparse.Namespace) -> dict[str, Any]:
         if number == 3 * SAMPLES // 4:
             site.launch(DYING_HOST)
         time.sleep(max(began + flags.seconds * (number + 1) / SAMPLES - time.monotonic(), 0))
-        missed = (counters(site) - before)["missed_cycles_total"]
+        missed = (counters.read() - before)["missed_cycles_total"]
         print(f"{time.monotonic() - began:.0f} s: {missed} cycles missed", file=sys.stderr)
-    counted, summary, last = counters(site) - before, reader.get("/summary"), sample(site)
+    counted, summary, last = counters.read() - before, reader.get("/summary"), sample(site)
     seconds, withheld_s = time.monotonic() - began, usage.withheld_s() - withheld_s
     requests = load.finish([operators], reader)["requests"]
     answers = [client.results_of(request["attempts"][-1]) for request in requests]

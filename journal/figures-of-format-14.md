@@ -123,5 +123,5 @@ In the first run, a host was dead from 195 to 585 s. Of 38,921 orders, 35,270 we
 - **We suspect the withheld CPU, and have not shown it.** The misses came in bursts, the first with no fault, and the runs grew worse as more was withheld. But we did not record when it was withheld.
   This build also has fixes that the drills above lack, and its machines have links of a limited rate.
 - **Memory was not level.** It grew by 19 to 66%. We do not know whether the stops caused that, or whether a calm run grows too.
-- **The script can print a false zero.** It printed 0 missed cycles for a while in the first run, and from 81 s on in the second. It takes a reading that lacks the turbines' counters, or has lower ones, for no misses.
+- **The script printed a false zero.** It printed 0 missed cycles for a while in the first run, and from 81 s on in the second. It took a reading that lacked the turbines' counters for no misses, and now keeps each turbine's highest.
   Its last reading works the same way, so trust a result of 0 only if every earlier line says 0 and the records were replayed. That is not mended.

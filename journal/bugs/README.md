@@ -4,7 +4,7 @@ One file for each bug: how it showed, its cause, the fix, the test and the cost.
 Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 793f886a:tests/bugs/README.md`.
 `scripts/bug-index` makes this page from the files.
 
-54 are open. Of those, 11 have no [test that shows them](../../tests/open_bugs/README.md) yet.
+55 are open. Of those, 12 have no [test that shows them](../../tests/open_bugs/README.md) yet.
 
 ## Open: tried, and not fixed in full (44)
 
@@ -56,9 +56,10 @@ Most come from an audit of commit e275f5e0, whose scripts are in git: `git show 
 - The energy report can take back time that it has shown in a category ([WRACK-4](wrack-4.md))
 - A library that leaks or is slow at many turbines costs the rest of their group cycles ([WRACK-5](wrack-5.md), no test yet)
 
-## Open: not reached (10)
+## Open: not reached (11)
 
 **Found since the audit**
+- A quarter of an hour under ROSCO lost many cycles, and memory grew ([HOUR-1](hour-1.md), no test yet)
 - After forced starts, a unit can stay blocked as `disks_disagree` ([LISTED-27](listed-27.md))
 - Hosts that lose each other stop turbines that all still reach ([LISTED-42](listed-42.md))
 - After three steps of a rotation without a reload, the manual's remedy fails ([QUAY-5](quay-5.md))
